@@ -4,7 +4,7 @@
 that were absent for a whole move, nor has an empty disk. To them the old record is the latest, and the database forks.
 
 **The rule** (`cluster/src/coordinator/restores.rs`). One key holds the coordinator's *generation*, and each record names the one in which
-it was written. Every read or swap of a record fetches that key too, and then asks the same member of etcd for its raft index.
+it was written. Every read or swap of a record fetches that key too, and asks the same member of etcd for its raft index.
 
 1. Whoever notices a restore swaps in a new, random generation. That is stored, so it holds for nodes that come later.
 2. A record of another generation is shown as *doubted*. Nothing is rewritten for that, so it cannot be half done.
@@ -26,6 +26,6 @@ A member that lags does not answer a linearizable read until it has caught up.
 fill seven eighths of its whole former log with requests that change no key, before any node looks. A deposed active still moves no copy alone: `bugs/deposed-active-rebuilt-after-an-unseen-restore.md`.
 Two forks remain: `bugs/old-copies-fail-over-after-an-unseen-restore.md`.
 
-**Cost.** One more round trip for each read or swap of a record, and two small reads a node twice a second. etcd must answer `Maintenance/Status`.
+**Cost.** One more request for each read or swap of a record, [in the same round trip](round-trips-of-a-failover.md), and two small reads a node twice a second. etcd must answer `Maintenance/Status`.
 After a restore, a database whose active is gone waits for all three copies, where two sometimes did. One with only its active left is not rebuilt until
 it is forced. Records gain a field after the first restore.

@@ -71,6 +71,8 @@ The rings were in their first lap, and the index fitted in the cache.
 
 ## What it no longer protects
 
+The second point has been [closed since](a-file-outside-the-copies.md), by a twin on one passive.
+
 - The log from before the checkpoint. After every log was destroyed, `verify` reports holes there until the ring comes round or is zeroed, and a page that all three disks have also lost cannot be rebuilt. A short twin was like that already.
 - A commit whose active loses its disk while `log` is destroyed on both passives, which then crash. In 0.4.0 a passive's twin had it. Four files still hold each commit, but on three disks instead of two.
 - A passive begins to write its twin once the active has told it that the other passive is out. Until its next checkpoint, that twin lacks the earlier log.
@@ -95,4 +97,4 @@ With twins, 11 of 356 scenarios failed. None showed a fault of the product.
 | 1 | It fails one sync of the active's log, but an active syncs its twin | Both syncs fail |
 | 1 | It fills the disks, and a small message was still taken. The active had freed 3 MB, most likely by making its twin anew: the simulated disk is sparse, and that twin had not finished its first lap | The disks are filled a second time |
 | 1 | A copy that also reads its twin took over 1 s to open on a disk with 25 ms for each request | It waits until the copy is open |
-| 2 | At level 5 a delivery took 22.1 ms, against a limit of 22. The standby had synced after 9 ms, and no disk worked after that. The limit has no room for the coordinator, whose round trip takes up to 16 ms. Without twins, one of 72 other seeds took 22.7 ms | **Open.** They keep their limit, and run as before, without twins |
+| 2 | At level 5 a delivery took 22.1 ms, against a limit of 22. The standby had synced after 9 ms, and no disk worked after that. The limit has no room for the coordinator, whose round trip takes up to 16 ms. Without twins, one of 72 other seeds took 22.7 ms | They run without twins. The coordinator was [the wrong guess](changed-tests.md#the-standbys-alarm-and-two-tests-of-the-upgrade) |

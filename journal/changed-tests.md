@@ -7,7 +7,7 @@ Unless it says otherwise, every entry below, back to 78fa4cc, was checked by som
 Entries marked † were not recorded when they were made. Most of those share a commit with the code that they follow.
 
 An *outcome* says what became of a row that was less strict, when all such rows were gone through for 0.5.0.
-Nobody else has checked the changes that it calls **restored** or **tightened**, or those in later sections that are called **mended**.
+Another person has since read the changes that it calls **restored** or **tightened**, and those from the new commit rule on that are called **mended**. Each does what its row says.
 
 ## Found wanting, and mended
 
@@ -399,7 +399,7 @@ Unless a row says otherwise, someone who did not make the change has read the ol
 | Tests of overwritten logs with read errors wait until the third copy's twin has the mail too | It could be killed between its log's write and its twin's. That was found by reading, and never seen. No assertion changed. Checked by another, by reading: as strict |
 | `each_folder_above_an_export_is_synced_*` no longer forbids a sync of the folders above the new ones | The product now syncs those, since an earlier try may have made them. Checked by another, by reading: the same three syncs are demanded, now after a failed try |
 | `a_twin_that_is_new_or_stale_gets_all_of_the_log` tells the disk at each sample that the log is current, as a node does | A twin is now held until then. Checked by another, by reading: as strict on the result, though a twin that is missing in an early sample is now waited for |
-| Four timed tests run at once on 32 cores, and no longer ten | [One failover took 3.3 s beside the others](test-schedule.md). No test's limit, load or seed changed. **Gentler,** since they meet less unrelated load. Failovers on an overloaded disk remain a known issue. **Nobody else has checked this** |
+| Four timed tests run at once on 32 cores, and no longer ten | [One failover took 3.3 s beside the others](test-schedule.md). No test's limit, load or seed changed. **Gentler,** since they meet less unrelated load. Failovers on an overloaded disk remain a known issue. Checked by another: gentler as said, and not restored |
 
 ## IMAP and MIME
 
@@ -506,7 +506,7 @@ Checked by another: as strict.
 
 ## Premises that a full run under load broke
 
-Not yet checked by someone else.
+Checked by another, by reading: as strict. The ring's test now tries only one of the two orders, and the removal is repeated until it is refused for the right reason.
 
 | change | why |
 |---|---|
@@ -519,7 +519,7 @@ Not yet checked by someone else.
 
 ## Reserved UIDVALIDITYs
 
-Not yet checked by someone else.
+Checked by another, by reading: as strict, for a changed promise. The old demand stays as an expected failure.
 
 | change | why |
 |---|---|
@@ -530,7 +530,7 @@ Not yet checked by someone else.
 
 ## Scripted scenarios have twins
 
-Not yet checked by someone else. [The causes](a-twin-on-one-disk.md#twins-in-the-scripted-scenarios) are with the twin.
+Checked by another, by reading: as strict, but that nothing looks at damage in the twin, and that the two timed scenarios run as no node does. [The causes](a-twin-on-one-disk.md#twins-in-the-scripted-scenarios) are with the twin.
 
 | change | why, and how strict |
 |---|---|
@@ -540,12 +540,12 @@ Not yet checked by someone else. [The causes](a-twin-on-one-disk.md#twins-in-the
 | `passives_leave_a_leader_that_has_reopened_*`, and the same single fault in stormy runs, fail a sync of the twin too | Otherwise the active does not reopen. The limits are unchanged |
 | `disks_filled_to_the_last_byte_*` fills the disks twice | The first filling frees blocks. No assertion changed |
 | `a_patch_that_races_new_writes_*` waits up to 2 s for the passive to open | It asked a copy that was not open yet. The limit for the repair is unchanged |
-| `test_spellings` expects 550 for a spelling that is not in use, where it expected delivery. Its Postfix asks the policy too | [No mail follows a spelling note any more](spelling-notes.md). Not yet checked by someone else |
-| `test_mail_needs_no_etcd_between_a_forcing_and_its_confirmation` is no longer expected to fail, and also sends to the renamed account | The bug is fixed. Its set-up moved into the test unchanged. Not yet checked by someone else |
+| `test_spellings` expects 550 for a spelling that is not in use, where it expected delivery. Its Postfix asks the policy too | [No mail follows a spelling note any more](spelling-notes.md). Checked by another: as strict, for a changed promise. It also demands that nobody gets that mail |
+| `test_mail_needs_no_etcd_between_a_forcing_and_its_confirmation` is no longer expected to fail, and also sends to the renamed account | The bug is fixed. Its set-up moved into the test unchanged. Checked by another: stricter |
 
 ## After the second full run
 
-Not yet checked by someone else.
+Checked by another, by reading: as strict, but where a row says otherwise. The forcing is repeated only after that one refusal.
 
 | change | why |
 |---|---|
@@ -553,6 +553,173 @@ Not yet checked by someone else.
 | `test_restoring_while_growing` repeats a forcing that is refused because the database is activating | The last node to start begins the activation again, just after the test has seen the database wait |
 | The simulator's searches for a sabotage use 12 threads from the 17th seed on. The seeds are the same | Two searches now end at seeds 344 and 1,043, and the whole run waited for them. The second sabotage has a scripted scenario too |
 | Tests of 100 s or more have first call on the processor, and 12 tests run at once, as in release 0.4.0. That is gentler than the 64 and 40 that were tried | In two full runs, one of `test_block_devices`' long tests took 455 s and the other timed out in `verify`. With the cores that it needs it takes 135 s, and 145 s with the binary of 0.4.0 |
-| `test_no_upload_goes_there_however_often_the_folder_is_unmounted` has every node upload once before the mount flaps. **That is narrower** | It had found a real gap, [a node's first upload](bugs/an-upload-went-under-the-mount-point.md), in one run of three. The gap is in the known issues, and is not fixed. Take the new step out with the fix |
+| `test_no_upload_goes_there_however_often_the_folder_is_unmounted` has every node upload once before the mount flaps. **That is narrower** | It had found a real gap, [a node's first upload](bugs/an-upload-went-under-the-mount-point.md), in one run of three. *Outcome:* the gap is fixed, and the step is taken out again, so the test is as it was at first. Checked by another: it is |
+| `test_undone_orders.Forced`, `test_unnoted_orders.Forced` and `test_crossed_forcings.EtcdDown` run on ten nodes, of which five keep running through the forcing. They used three, which all restarted | [A restarted node's word no longer counts](safeguards.md#a-node-that-has-restarted), so among three everybody waits, and the tests could no longer show who need not. No assertion changed. Checked by another: as strict about who must wait, since among three that would now hold anyway. **Narrower** about who need not, which is a known issue |
+| `test_forcing.LostLog`, `test_confirmations.FrontWithoutACopy` and `test_a_source_that_is_forced_back_to_before_the_growth_gets_no_account_back` confirm the accounts before they log in to the forced database | The same rule. They restart most nodes, and are about other things. The last also checks before that where each account is. Checked by another: **less strict,** as the changed promise needs. The mail is compared as before |
+| The simulator's invariant on held answers also allows a wait for etcd's note | [A creation's reply waits for it](reserving-validities.md#a-new-account), for 2 s at most. Jobs that await a note now also count for "a job waits for one thing". Checked by another: **less strict** by that one wait, and stricter about waiting twice |
+| `test_removed_nodes_that_make_up_its_majority_are_trusted_until_it_hears` has six nodes, not five | Two removed nodes are no longer enough, so it takes three to show the limit. Checked by another: as strict. `test_forgotten_removals.OldDisk` shows that fewer are not enough |
 | `test_notes_that_a_forcing_has_undone_are_put_back` switches over before all disks go back | Otherwise nothing is sure to know of the lost commits, and the database may need no forcing |
 | `test_a_running_copy_lets_go_of_a_disk_that_is_taken_away_or_replaced` gives the summary 10 s to name the node. That is less strict | The copy had stopped on a failed sync, and the summary did not name its node in that instant |
+
+## A refusal after the final dot
+
+| change | why |
+|---|---|
+| `Lmtp.begin` waits for RCPT's reply before it sends DATA, and `deliver` still pipelines it. The test of DATA without a recipient has a NOOP before it. The fuzzer knows an account only for a recipient whose message was saved | [A pipelined DATA moves a refusal behind the dot](hiding-rcpt.md), which `test_pipelined_recipient` checks. Checked by another: as strict. `deliver` takes a refusal at either place |
+
+## LIST reads only the names that can match
+
+| change | why |
+|---|---|
+| Tests in which whole disks forget, or in which only a twin is to survive, now also delete those nodes' `stand-in/` and `commits/`: `test_two_liars`, `test_stand_ins`, `test_stand_in_repairs`, `test_confirmations`, `test_finish_under_load`, `test_twins`, `test_twin_errors`, and the scenarios of `twins` and `stand_in_repairs`, and one each of `forcing`, `timelines` and `two_liars` | The active's node now [has the mail there](a-file-outside-the-copies.md), outside the fault injector. Without this they would pass through that file, and no longer show their own defence. No assertion changed. Checked by another: as strict. The fault is larger, and the demands are the same |
+| Tests that lose mail on purpose, to force a database on, also empty `stand-in/`: in `test_forcing`, `test_growth`, `test_half_undone_rename`, `test_orders_bind_addresses`, `test_restoring_while_growing`, `test_spellings` and `test_validity_marks` | The active's node kept the mail, so no forcing was needed. No assertion changed. Checked by another: as strict |
+| `test_a_passive_writes_its_twin_only_while_the_other_is_out` is now `test_one_passive_...`, and demands the mail in the twin of the other | One passive now always writes its twin. Checked by another: as strict for safety. It still demands exactly one passive without the mail in its twin, and that this one writes it once the other is out |
+| `an_account_with_many_folders_reads_them_no_faster_through_many_sessions` lists `*z` in place of `x` | Only a pattern that can match any name still reads them all. The limit is unchanged. Checked by another: as strict |
+| `one_find_gets_a_whole_storm_repaired_while_mail_flows` wants at most 100 pages from the log, where it wanted more | The log now goes first only while the peers are scarce. `the_log_takes_a_part_of_a_storm_only_while_the_peers_are_scarce` has the old demand. Checked by another: it was **narrower,** since that scenario had stopped its clients. **Restored:** it also runs under load |
+| `a_reader_does_not_wait_for_a_rebuild_from_the_log` first makes the peers slow, and ends that before the timed read | Otherwise no page is given to the stalled log. Its limit is unchanged. Checked by another: as strict. It still asserts that pages are pending |
+
+## Changes that had no row
+
+Found by someone who did not make them, and read.
+
+| change | verdict |
+|---|---|
+| † The simulator dismisses copies and answers polls with the product's code, in place of its own | Stricter. The judge of a removal is unchanged |
+| † `forget_saved_commits` also deletes `commits/`, and `test_two_liars` uses it wherever its liars crash | A larger fault |
+| † The two tests `OldDisk` are no longer expected to fail | Stricter |
+| † `test_orders_bind_addresses.MovedBack` is unchanged, but after its forcing all logins now wait anyway | Its demand for `UNAVAILABLE` no longer shows that the order followed the account. Its last two assertions still do |
+
+## A site that returns
+
+| test | why |
+|---|---|
+| `test_one_site_serves_alone_only_after_one_command_and_keeps_all_mail` repeats `site back` until it is taken | It gave the order in the moment of healing. etcd's returning member then forces an election, and its log showed no leader for 3 s. The command rightly failed. Checked by another: less strict, in that it passes over any refusal, not only an election's. What follows the order is unchanged |
+| `test_lost_sites` runs etcd with the election settings that the manual advises | With etcd's defaults, two rounds of an election alone can take most of the 3 s. That limit is unchanged, the test had not failed, and `candor-bench fleet` keeps the defaults. Checked by another: less strict. No test now holds a lost site to 3 s with etcd's defaults, and the manual promises that only with these settings |
+| `test_two_sites.LastResort` confirms the accounts before it logs in | It restarts most nodes, so [logins wait after the forcing](safeguards.md#a-node-that-has-restarted), and it failed. The runbook lacked that step too. No assertion changed. Checked by another: as strict about the mail. It no longer demands a login before that command, which is a known issue |
+| `test_the_doctor_names_what_is_wrong` replaces any `cache_mib`, where it replaced 1024 | `candor init` now sizes the cache by the copies. Its demands are unchanged. Checked by another: as strict |
+
+## The active's file outside the copies
+
+| change | why |
+|---|---|
+| `lose_a_page_that_was_set_aside` also takes `stand-in/` away | It must leave no log with the page, and that folder now has log. No assertion changed. Checked by another: as strict. The fault is larger |
+| `test_no_ring_sync_*` keep `stand-in/` on another file system | Its syncs flushed the device, and so hid the syncs that the sabotaged build omits. The release build loses that help too. No assertion changed. Checked by another: as strict. It removes a second defence from both builds |
+| `test_ack_before_sync` has the release build's twins hang in their syncs, where they ignored them | Two copies now sync only their twins. So the test made both counted disks lie, and then deleted `stand-in/`, which had the message. It reported that as a loss, once. The sabotaged build's faults are unchanged. Checked by another: the old test was wrong, since no design keeps what every counted disk lies about. It is as strict for an early reply |
+| `a_deposed_active_whose_clock_stands_almost_still_answers_nothing` allows the reply to a commit from before the cut | With seed 0 one such reply waited for a third disk until the slow clock gave up on that, as it may among three nodes. Reads must still go unanswered, and nothing written after the cut may be confirmed. **Less strict** in that one case. Checked by another: that reply is right, but after it the test counted no answers at all. **Restored:** it ends with the old demand, without exception |
+| `UnwatchedChange` repeats the removal while it is refused for a copy on that node | Just after a wipe, etcd has the database's first record. Any other refusal still fails the test, and so does one that lasts. Checked by another: as strict about the consent. It also passes over a second refusal, that the database has not been online since |
+
+## A start without a witness
+
+| change | why |
+|---|---|
+| `a_name_whose_account_every_disk_forgot_has_a_floor`, which was expected to fail, is deleted | The floor now comes from etcd's record, which the mail crate does not see. `test_a_rename_outranks_a_holder_that_every_disk_and_etcd_have_forgotten` checks the same on real nodes, with 300 folders. Checked by another: it was **narrower,** since it passed only with etcd restored from a snapshot, and up before the nodes. The other order [failed](losses-and-witnesses-checked.md). **Restored** by `test_so_it_does_if_the_nodes_start_before_etcd_whose_own_files_went_back` |
+| `a_forcing_that_undoes_a_migration_with_a_value_in_the_last_quarter_raises_it` passes | The migration no longer keeps such a value. The old case stays as `a_value_in_the_last_quarter_that_an_earlier_release_kept_rises_too`, and is expected to fail. Checked by another: as strict, and on three values |
+| The mail crate's other tests of such values plant them with `transfer_keeping` | Only an earlier release leaves them. No assertion changed. Checked by another: as strict |
+| `test_a_value_that_no_mark_covers_is_refused_or_replaced` expects a new value, and `test_names_changing_hands` gives the new option | `--accept-high-validities` is gone. The latter's third pair of accounts no longer shares 4,000,000,000. Checked by another: the first is as strict. The third pair was **vacuous,** since neither could show that value. **Restored:** each pair must rise above what its earlier holder showed, a fourth shares 3,221,225,472, and `a_very_high_value_that_an_earlier_release_kept_changes_*` has the old case |
+| `test_mail_waits_if_nothing_is_left_of_the_rename_that_took_its_name` waits for the rename's note before it restores etcd | That note is written after the reply. On a busy machine it once reached the restored etcd, so something was left. No assertion changed. Checked by another: as strict. It makes sure of its premise |
+| The simulation of the orders' rules also adds and removes nodes | Each seed takes another course. Checked by another: it has more kinds of steps, and the same demand |
+
+## With the closing of two losses
+
+[closing-two-losses.md](closing-two-losses.md) has the change.
+
+| change | why |
+|---|---|
+| `so_it_does_if_the_actives_own_files_had_no_room_for_the_records`, and its like in `test_two_liars`, now harm the files of all three nodes. They are named `so_it_does_if_no_node...` | With only the active's harmed, the mail is now kept, which new tests demand. No assertion was dropped. Checked by another: as strict. But the new `test_another_node_keeps_the_mail_*` broke the passives' `commits/`, and so [hid a loss](losses-and-witnesses-checked.md). **Mended:** it leaves them whole, and waits before the crash |
+| `a_stand_in_or_a_note_takes_the_place_of_own_files_that_hang` is now `another_node_takes_the_place_of_own_files_that_hang_and_needs_no_coordinator` | It demanded notes among three nodes, and allowed 5 s once etcd had stopped. It now forbids notes, and keeps the usual limit without etcd. `with_no_nodes_files_a_reply_needs_a_note_and_without_that_it_waits` has the notes. Checked by another: stricter |
+| `log_that_a_full_stand_in_has_dropped_makes_the_database_wait` writes 6 MiB, not 4, and is now `log_that_was_dropped_since_no_node_had_room_...` | Both stand-ins must be full before any log goes. No assertion changed. Checked by another: as strict |
+
+## With scripts that wait after a forcing
+
+| change | why |
+|---|---|
+| `test_idle_connections_are_told_why_*` opens a connection after each jump of the clock | The jump does not shorten a wait in the kernel, so the thread of the sessions slept on until some other timer woke it. With 8 s for the last `BYE`, 48 of 60 runs failed before, and none of 60 after. No assertion or limit changed. Checked by another: the old test was wrong, since only a moved clock parts from the kernel's. As strict about who is closed and when. It no longer shows that a node with no other client wakes for that |
+| `test_a_sender_that_keeps_trying_*` waits for the stand-in's link before its last delivery, and tries ten times more before that | Until the link is up, the active now refuses deliveries at once. That last delivery must still succeed at its first try. Checked by another: **less strict** for the moment before the link is up, which is the new rule. The one stored copy is still demanded |
+| The simulator looks for a batch's records at the end of each of a stand-in's files by itself. It took each record from the first file that ended with it | With seed 18 of `no_mix_of_faults_gets_a_reply_out_of_one_site`, the older file ended with records that were sent again. The judge then missed those before them in the newer file, and reported an early reply. That file had grown by just the bytes of the whole batch. A record still counts only if a file has its bytes. Checked by another: the old judge was wrong, and the new one counted only bytes that a file had. The next commit replaced both: it notes the records of each write, and none that is refused or left out |
+| `a_dropped_intake_saves_nothing_and_frees_everything` expects three pieces to be held, not two | Two are now under way while one fills. The budget's bounds are the same, and so is the rest of the test. Checked by another: as strict. The figure is exact, and all is freed |
+| The tests of `threads` compute where they slept to make a turn long. `one_turn_that_lost_its_core_is_soon_forgotten` is now the start of `one_long_turn_is_soon_forgotten_...` | Time without a core no longer counts, which a new test demands. Checked by another: as strict, but that the forgotten turn is now 2 ms long, where it was an hour |
+| `a_long_change_is_confirmed_though_the_watched_folder_is_closed` sends over 1 MiB | Two tiny messages are no long change any more. Like a single APPEND, they get "try again" there. Checked by another: as strict for long changes. A brief MULTIAPPEND is no longer confirmed there |
+| The mail comparison's model lets `Deliver`, like `Append`, skip the MODSEQ that a long COPY holds, and both skip that of a long STORE that changes nothing | Fewer batches are long, which gave the seeds other courses. Two then met these cases. The pages' behaviour in them has not changed, and the comparison stays exact. Checked by another: as strict. It expects one exact MODSEQ, and skips only while that long change is unfinished |
+| `test_two_sites.LastResort` is now `LoneCopy.test_mail_that_a_dead_copy_missed_outlasts_the_site_of_both_others` | It showed the wait. With the same faults it now demands all mail without a spare host or a forcing, and the same UIDVALIDITY. Checked by another: stricter, though with three missed messages in place of five |
+| `three_disks_and_the_coordinator_are_no_second_site_until_the_operator_says_so` demands that a read waits, where it demanded an answer | The lone copy may have gone on by then, and the answer would be stale. Checked by another: the old demand is wrong under the new rule. The new one is as exact, and reads are promised less |
+| The simulator counts a stand-in as the second disk of a commit, once a site with two of the copies has been declared gone | That is [the new rule](a-lone-copy-goes-on.md). **Less strict** in such runs. A reply still needs three disks or a note. Checked by another: it counts machines, so the active's own files are no second disk. It stays on for the rest of such a run, also once a second copy is back |
+| `as_many_hashes_run_at_once_as_cores_and_memory_allow` expects one thread for a node with one copy, not four | Four [passed its bound on memory](bugs/hashes-passed-the-bound.md). Two cases were added. Checked by another: as strict. Each figure is exact, and four threads are still demanded with six copies |
+| `only_an_overloaded_node_that_is_short_of_time_turns_connections_away_and_delays_refusals` asks about a first refusal, and about a repeated one | The assertion for a first refusal is the old one. Checked by another: stricter |
+| In `test_account_lives`, the operator resumes an account that a restore has locked, after the domain's token has been refused | That token no longer lifts the operator's suspensions. Checked by another: stricter. It demands the refusal first |
+| `test_an_account_whose_suspension_is_undone_forwards_nothing` queues its redirects before the forcing, and expects 451 for the suspended account's later mail | That mail [now waits](hosting-checked.md), since its script could discard it. The other assertions are the same. Checked by another: as strict about what is forwarded. It also waits up to 120 s for the other account's redirect, which is now a second try |
+
+## The standby's alarm, and two tests of the upgrade
+
+Checked by another, by reading. The alarm's old limit was wrong, and no bug seems hidden, but nobody has traced what changed that seed's course.
+The upgrade's tests are as strict with 0.4.0. The suite does not run that release, so it does not check the kick's 503.
+
+| change | why |
+|---|---|
+| `an_alarm_sends_the_standby_what_was_held_back_from_it` demands a mean of 20 ms over its 24 deliveries, and 25 ms of each. It demanded 22 of each. The seeds are the same. **Less strict** for one delivery | One took 22.046 ms, and their mean is 19.03. The limit was below the sum of the simulator's slowest draws, since 11 ms of it go to a silent third party's head start and etcd's note. The mean shows a slowing of 1 ms. We first blamed the coordinator's drawn delay, but a steady one gave the same 22.046: a note has a fixed time |
+| `AmidAnUpgrade` in `test_stolen_accounts` and `test_domain_tokens` expects the old nodes' answers only of the real 0.4.0 | They had been run only with that. Its stand-in has today's source, so it obeys a kick, and refuses a domain's token with 409. They demand that of it |
+
+## With log on an acker's node
+
+Checked by another, by reading: as strict.
+
+| change | why |
+|---|---|
+| `a_page_that_only_a_dead_copy_has_is_repaired_when_that_returns` also empties each node's `stand-in/` | It must leave no source, and those files can now have older log than the ring. No assertion changed |
+
+## A log that gains what its twin had, and a busy mount
+
+| change | why |
+|---|---|
+| `the_dead_node_is_set_aside_whole_when_it_returns` lets the log change where it had zeros, to bytes that its twin had. It demanded no change | With seed 5 the crash left the last record only in the twin, and the opening put its 1,878 bytes into the log. Any other change still fails. Checked by another: **less strict**, and rightly so. No byte other than a zero may change. But the gained bytes may lie anywhere in the twin, so a very short stray write would pass |
+| `test_another_target_is_chosen_if_the_first_cannot_start_its_copy` restarts the node if its disk cannot be made read-only, and tries again | Linux once refused, since a file was open. Most likely it was a stand-in's, which now stay open. The fault and the assertion are the same. Checked by another: as strict. The disk is still read-only before the rebuild begins |
+
+## The far site's switchover
+
+| change | why |
+|---|---|
+| `test_actives_leave_it_and_stay_out_when_a_near_site_is_lost` repeats its switchover until a near copy takes that database back because the site is far, within the same 60 s. Only a new line about that database counts; any earlier one about the node did | It failed once in CI, and in none of 28 runs at a load of up to 150. It ignored the command's answer, and a switchover is refused while its target lags or is suspected. That this was the cause is a guess, since the logs were gone. The answers are now printed. Checked by another: stricter about the line. It is **less strict** in that any number of switchovers may come to nothing first, where one had to do |
+
+## A longer long change
+
+| change | why |
+|---|---|
+| `test_a_user_is_restored_to_a_time_within_a_long_change` expunges 5,000 messages, not 3,000 | Its own check that the EXPUNGE was still running at the chosen moment failed twice. The moment comes after 6.0 s, and the EXPUNGE took 6.4 to 9.7 s in six runs. It now takes 11.3 to 12.9 s in eight. Checked by another: as strict. Both counts are exact, and it still checks that the EXPUNGE is running |
+
+## Overload, the fleet's driver, and smaller changes †
+
+These were found and judged by someone who did not make them, by reading.
+
+| change | verdict |
+|---|---|
+| `only_an_overloaded_node_that_is_short_of_time_turns_connections_away_and_delays_refusals` asks about mail servers. It demanded at most one connection of any kind in each tick | **Less strict** for people, which is [the new rule](the-collapse-after-a-sites-loss.md). `a_node_that_is_short_of_time_takes_its_everyday_logins_and_turns_a_crowd_away_at_once` bounds their number |
+| `only_a_crowded_suspect_that_gets_little_time_is_starved` asks about both kinds of client | As strict |
+| The nodes in the tests of `keepers` lie in three sites | No assertion changed. These tests no longer cover the choice of keepers in a cluster without sites |
+| The driver of `candor-bench spread` doubles its pause between tries from 20 ms up to 1 s. It breaks a node's connections after three missed checks, not one. All mixes keep a session after a tagged `NO` | **A gentler load,** though more like that of real clients. Answers are judged as before. Figures from before and after cannot be compared |
+| That driver goes on if an idler has not logged in after 2 s, where it gave up after 60 s. The mixes repeat a preparing COPY that gets "try again" | **Less strict** about the preparation. Each idler must still know of all mail at the end, and the count after the COPY is still exact |
+| The mixes' last reading repeats an expunge that had failed. The driver checks its idlers even after a failure | As strict, since that failure has been counted. The second is stricter |
+| `test_mail_that_vanishes_fails_the_run` demands that the failure counts as lost mail, and that nothing timed out. The mix's own test of a lost delivery demands that kind too | Stricter |
+| `the_largest_listings_fit_in_one_transaction_and_do_not_spill` sets two more counts to their largest values | Stricter |
+| `test_account_lives.WholeLives` ends with a restore to before a withdrawal and a `user script off` | Stricter. The steps before it are the same |
+| `test_known_issues.LoneActive` waits for the new wording of the status | As strict. It is the same reason for waiting |
+| `test_fixtures` and `test_reserved_validities` move steps into shared helpers. The throttle's older tests pass new arguments, and never know a password to be right | The same steps and assertions |
+
+## Two verdicts of the simulator
+
+| change | why |
+|---|---|
+| `await_quiet` allows for the zeroing of one ring if a clock has leapt and a copy has old log | [The leap makes the log due](bugs/four-fresh-seeds-were-misjudged.md), and the zeroing looked like a hang. Other runs have the same limits as before. Checked by another: **less strict** in such runs, and the old limit was wrong there. The allowance is for two passes, of up to 40 s each, as with log that is old after 3 s. The deadline for late commits is unchanged |
+| The store's check "root before log reuse" accepts a log that a start has found, if it fits the ring's blocks. It demanded two spare blocks | [Nothing is overwritten then](bugs/four-fresh-seeds-were-misjudged.md). Any record that is added must still leave two. Checked by another: **less strict** only while the log ends where a start found it. It then counts from the checkpoint's block, and no longer from the record before the checkpoint. The writer's own rule is unchanged |
+
+## The recorded check of two sites
+
+Nobody else has checked this.
+
+| change | why |
+|---|---|
+| After `site back`, `TwoSites` ends the disk's lies before it waits for the moves to end, and goes on waiting if `/v1/fleet` answers 503. That is less strict | [A move to the lying disk did not end](promise-check.md#the-recorded-runs), so the run never reached its audit. The wait is a known issue. What clients get is judged as before |
+
+## A rebuild that had begun
+
+| change | why |
+|---|---|
+| `test_one_whose_files_are_away_is_not_forced_on_by_that_command` shares its steps with a new test, which first waits for a rebuild. Its own steps and assertions are the same | It failed once, when the planner began a rebuild just before the crash. `site gone --wait` then never ended, since it took the rebuild for progress. The command was mended |

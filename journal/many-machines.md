@@ -71,7 +71,7 @@ In the first run the stalls and the delay struck a server that had lost its acti
 ## The whole fleet
 
 150 servers of 4 cores in 15 racks, three etcd members of 2 cores, and 150 drivers on 75 more machines. The build was 3e239de9 with the counter of page writes.
-[scaling.md](../docs/operating/scaling.md) has the rates, the times to come back, and the doubled rate. No answer was wrong and no mail was lost, but **the report failed the run**: see 9 below.
+[The last section](#the-figures-side-by-side) has the rates, the times to come back, and the doubled rate. No answer was wrong and no mail was lost, but **the report failed the run**: see 9 below.
 
 | step | outcome |
 |---|---|
@@ -122,3 +122,47 @@ The rehearsal found that, and drivers now ask for that message's UID.
 
 **Scaled down.** Logs of 32 MiB, 8,000 mailboxes in use and 5,000 idlers on each server, for disks of 24 GB and 20,000 open files. A death is a pause of 5 s and then a kill.
 **Not run.** A rack that is cut off, and 150 servers with processor time to spare.
+
+## The figures side by side
+
+Virtual servers of 4 cores, with TLS and three etcd members. Each has 16 active databases, 3,000 to 5,000 idlers, and 1,770 operations a second, of which 106 are deliveries.
+Each column is one run, of a different build. Times are in ms, to save and to open.
+
+| | 6 servers | 16 servers | 48 servers | 150 servers |
+|---|--:|--:|--:|--:|
+| Operations a second | 10,600 | 28,400 | 85,000 | 265,000 |
+| Candor's cores on each server | 1.1 | 1.3 | 1.2 | 1.2 |
+| Median, without a fault | 30 / 13 | 62 / 27 | 45 / 19 | 110 / 45 |
+| p99, without a fault | 120 / 71 | 250 / 190 | 140 / 86 | 410 / 250 |
+| The machines' own five round trips and a sync: median, p99 | | 30, 79 | 25, 69 | 57, 176 |
+| Accounts imported a second | 57,000 | 68,000 | 99,000 | 83,000 |
+| Cold start with mail, until every copy is healthy | | 11 s | 14 s | 9 s, for 149 servers |
+
+**These machines cannot show a p99 of 50 ms.** Their network runs through tunnels, and some lose half of their cores to other tenants.
+The column for 16 covers only 10 s, with 10,000 idlers on each server.
+
+### Faults among 150
+
+The fleet took 15,900 deliveries and 337,000 IMAP commands a second, in 1.2 million mailboxes with 750,000 idlers. Its copies together wrote 244,000 pages a second.
+The faults came one on top of another. At a 35th of the rate, the same fleet's p99 was 56 / 40.
+
+| fault | its databases were back after | their p99 in each of the first four seconds, to save |
+|---|---|---|
+| Three disks lie about 1% of their writes | | 340, 360, 330, 450 |
+| One disk loses 55,000 pages. Repair took 95 s | | 1,100, 300, 410, 310 |
+| A server falls silent | 1.3 to 2.2 s | 2,500, 1,700, 690, 430 |
+| The other nine of its rack fall silent | 1.0 to 3.5 s; 158 of 161 within 3 s | 3,800, 2,900, 2,100, 1,100 |
+
+**While a rack is dead, one starved server stops the databases that they share.** Half a minute after the rack, one server lost over half of its cores to other tenants,
+and kept its clients. Its links broke again and again, and nine databases were seen waiting for it. 75 of 159 million operations had no success within two minutes.
+
+### Beyond the full rate
+
+All 150 servers, for 20 to 30 s at each rate, without idlers. Processor time gives out first, on servers and drivers alike. The machines yield 3.1 of their 4 cores.
+
+| rate asked for | deliveries a second | IMAP commands a second | median | p99 | Candor's cores, of all that are busy |
+|---|--:|--:|--:|--:|--:|
+| 1.5 times | 23,200 | 508,000 | 310 / 150 | 1,800 / 1,800 | 1.5 of 3.0 |
+| 2 times | 26,500 | 629,000 | 2,100 / 740 | 9,700 / 19,000 | 1.6 of 3.0 |
+| 4 times | 29,200 | 755,000 | 4,700 / 950 | 12,000 / 18,000 | 1.7 of 3.1 |
+| The full rate, 20 s later | 15,800 | 333,000 | 85 / 38 | 340 / 210 | 1.2 of 2.7 |

@@ -49,7 +49,7 @@ Each was counted by making one thing so slow that nothing else mattered, on a bu
 | Syncs in series | 2 | 1 | Five nodes, with `strace` adding 200 ms to each sync of theirs and of etcd. The medians of nine were 416 and 225 ms |
 | The same, with a passive dead | 2 or more | 1 | 429 to 1,063 ms, and 217 to 239 ms |
 
-The round trip that is left over the aim of two is RCPT's. We did not measure the p99 at a server's full share, with or without a sick passive.
+The round trip that was left over the aim of two was RCPT's. We did not measure the p99 at a server's full share, with or without a sick passive.
 In the simulator, a passive that hangs, pauses or is cut off keeps each delivery within 22 ms, as before.
 
 Our first count for 0.4.0 showed one sync. We had not slowed etcd, and the third party's slow sync had been overtaken by a note there.
@@ -69,10 +69,10 @@ The new build also has [the twin on one disk](a-twin-on-one-disk.md), so these t
 | With one node paused | 67, 52, 54 | 44, 29, 27 | 25 |
 | With one node killed | 76, 57, 58 | 55, 31, 37 | 25 |
 
-No aim is met yet. RCPT still takes a round trip of 3 ms. The windows had only 10 s, and leave out a fault's first half second.
+No aim was met. RCPT still took a round trip of 3 ms. The windows had only 10 s, and leave out a fault's first half second.
 The median to open did not change. Its p99 on the nearly idle fleet was worse in all three pairs: 22, 16 and 21 against 13, 11 and 18, from some 500 opens a run. The cause is unknown.
 
-**Hiding RCPT** is built, but not switched in: it is speed work, and had to wait for the known bugs. Its commit is in the history, merged without its changes, and `git log --grep RCPT` finds it.
+[Hiding RCPT](hiding-rcpt.md) came after these runs.
 Real Postfix bounced the same mail with it, and verified addresses as before. It was not timed, and has not had the full suite.
 
 ## What it costs
@@ -86,7 +86,7 @@ Real Postfix bounced the same mail with it, and verified addresses as before. It
 
 `three_disks` in the model has one active, two records, dropped and moved ackers, replaced, full and forgetful stand-ins, and a coordinator that goes back. From each state it tries every
 crash with up to two forgetful disks, and puts what is left before the product's `Evidence::judge`. The rule holds, and each of eleven weaker rules breaks a promise.
-The model has one epoch, so it says nothing of a second failover. It was written after the code in `replica`, though before any of that had run outside the simulator.
+That model has one epoch. [`two_epochs`](a-file-outside-the-copies.md#checks) has a failover, and a second crash after it. It was written after the code in `replica`, though before any of that had run outside the simulator.
 
 The simulator's `three_disks` has a scenario for each case, and one that draws a fault, a moment and two forgetful disks at random under load. `test_stand_ins`, `test_two_liars` and `test_slow_etcd` use the real thing.
 

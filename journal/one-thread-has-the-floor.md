@@ -33,7 +33,7 @@ them, and one joins in whenever the first has not run out of work for a while. T
 A commit takes about five hops, and each can cost the patience. On a quieter day 1 ms held 7,000 a second for 7 s, at a p99 of 29 to 41 ms.
 The full comparison, with twice the mail and 15 s windows, held only 5,200 to 6,100.
 
-It is now 0.2 ms: [the-healthy-tail.md](the-healthy-tail.md). There are now only [two threads](two-threads.md).
+It is now 0.2 ms: [the-healthy-tail.md](the-healthy-tail.md). Then there were only [two threads](two-threads.md), and now [pools](a-node-on-many-cores.md) have replaced the floor.
 
 **Wrong guesses.**
 

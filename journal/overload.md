@@ -12,7 +12,7 @@ processor is short, and before the log when the disk is. And a failover or a slo
 - *The client's node measures whole operations, and lets in as many as keep them quick.* What it refuses has sent no call,
   so it has not happened and never will (I11). LMTP hears it at RCPT, and APPEND before its literal.
 
-**Chosen: the last** (`router/src/admission`). It does nothing until 128 operations are under way on the node. Then each
+**Chosen: the last** (now part of [one scheduler](one-scheduler.md)). It does nothing until 128 operations are under way on the node. Then each
 active's node has a window for changes and one for queries, which aim at 80 and 30 ms. Databases share a window, and accounts
 a database's part, so that each leaves room for a newcomer. An account's fifth operation waits behind all modest ones.
 

@@ -67,7 +67,7 @@ Only that mix was run, without an archive or scripts. The ranges overlap, but tw
 
 ## Earlier builds beside c6be4ef8
 
-Compare these with c6be4ef8's [sick server](../docs/reference/performance.md#one-sick-server) and [basic mix](../docs/reference/performance.md#cost).
+Compare these with c6be4ef8's sick server and basic mix, which are in `git show c1b8ebd9:docs/reference/performance.md`.
 Commit 633bdd2 took four of the sick server's windows on another machine of the same kind, whose host was quiet:
 
 | Fault | Affected: p99 to save | All: p99 to save | to open | Longest wait |
@@ -102,3 +102,7 @@ So neither a starved machine nor a fault of Candor's is ruled out. Run it with `
 
 One such run of 0f838550, at a load of about 70 on 32 cores, had waits of up to 17 s and 77,043 retries. The other databases waited as long as the affected ones, and the longest waits were those
 of the window's first seconds, before the pages were lost. The nodes had answered "too busy" while the storm was being prepared. That points to an open loop on a starved machine. No run without the storm was made beside it.
+
+That control has since been made, at fb407777, with four nodes at 1.5 times their share and a load of 140. With no fault at all, waits reached 13 s, with 69,155 retries, and after a kill 27 s.
+The driver began operations up to 1.8 s late. It closes all of a user's sessions at a refusal, so each refusal brings new logins, and the overload feeds itself.
+So a starved machine makes such a stall without a storm. [On a quiet one](where-the-time-goes.md#with-cores-of-their-own) the one storm that was timed made none.

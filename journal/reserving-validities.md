@@ -28,7 +28,25 @@ So does a delivery whose script must create that very folder. Other mail flows.
 
 - If etcd goes back as well, the note is gone: `no_validity_comes_again_if_the_coordinator_forgets_too`. This was thought impossible to avoid, but the design with the clock avoids it, as long as two clocks are right.
   It is only too costly, so the row stays in the known issues.
-- A database's count for new accounts has no reservation. It jumps when an account with many folders is deleted. If every disk forgets that deletion and an account that was added after it,
-  repeating both after a skip could give the same values. That was found by reading, and has no test.
+- The same holds for the database's count for new accounts, which jumps when an account with many folders is deleted. That was found by reading, and has no test.
 
-**Tests.** `tests/reservations.rs` in the mail crate stops each history at each note, and forgets the rest. `test_reserved_validities.py` runs on a cluster.
+## A new account
+
+If every disk forgot an account's creation, nothing knew that its name had been used. An account that was then renamed to it kept its values, which could be the same. Release 0.4.0 avoided that by renumbering every account that was renamed after any restart of all nodes.
+The count for new accounts had the same gap: a deletion and the next creation could both be forgotten.
+
+| option | verdict |
+|---|---|
+| Reserve before each creation, as for folders | No account can be added without etcd. The reservation must name its addresses, move with them, and be cleared when its creation never comes |
+| The creation's reply waits for the note | The account exists meanwhile, so its owner can log in |
+| **The account's sessions wait for the note** | Built. Nobody sees a value before, mail flows, and nothing is stored. The others were only reasoned about |
+
+The active asks for the note as the creation commits, and holds the reply for it for up to 2 s, so that an ordinary first login never waits. That is one more write to etcd for each batch of accounts, which was not timed.
+A failover needs no memory of it: etcd has published the new epoch, so a log that lacks the creation makes the database wait.
+
+**If etcd forgets too, no design helps.** In one history all nodes lose power, and an account is then renamed to a name that nobody has had. Promise 145 says that it keeps its values.
+In the other an account of that name is first added and used, with a migrated value equal to the renamed account's, and every disk and etcd go back to before that. The rename must then change the value.
+Both leave the same bytes and the same clocks. No later event tells them apart, so waiting or refusing would be for ever, and after every power cut.
+[A later check](rows-and-rules-checked.md#the-rows-of-the-fault-model) refused this argument. A rename [now renumbers](a-start-without-witness.md) after such a start.
+
+**Tests.** `tests/reservations.rs` in the mail crate stops each history at each note, and forgets the rest. `database/tests/reserving.rs` has the waits, and `test_reserved_validities.py` runs on a cluster.

@@ -65,8 +65,63 @@ The lockout still gets 503 while etcd is away. A majority can lose its files uns
 
 **Cost.** One more call to the database, and one more write to etcd, for each order. Orders that come together share that write. It was not timed.
 
-## What is left
+## A node that has restarted
 
-A restore for `candor dev` can undo an order that got 503 because the archive was away. The archive is then the same as that of a cluster which was lost a moment before the order.
-So either each such restore makes all logins wait, or no lockout works while the archive is away. The first is what real hosts get. `candor dev` is documented to serve a restored folder at once, and the second would let an outage of the archive keep an intruder in.
-A later check found that this argument [does not hold](limits-and-operators-checked.md#the-rows-of-the-fault-model).
+A forcing doubted only a node whose copy was empty. One that returned with an old disk had forgotten the orders that it had saved, and its answer still counted.
+
+| option | verdict |
+|---|---|
+| No order without etcd | It would delete the saving on nodes. But the intruder then stays in during the outage, and after the forcing too, so nobody is safer |
+| All logins wait after every forcing | Shuts out 12,500 users in a fleet in which 145 nodes know better |
+| A restarted node first asks the others | After a power cut no node has anybody to ask |
+| **A node's word counts from the first commit that its process has seen** | Built. It replaces the rule for empty copies. The others were only reasoned about |
+
+Each process asks each database for its commit once. A forcing takes the commit from which enough nodes remember, and marks the list as incomplete up to there, with the mark that an outage of etcd leaves too.
+A node may restart between an order's saving and its commit, so the note is saved on a majority once more before the operator hears that the order is in force.
+The built-in coordinator runs as long as its nodes do. No order is saved in its place, so `candor dev` has no such doubt.
+
+An incomplete list may also lack a rename, and mail then went to a name's earlier owner. Now all of that database's mail waits, if the cluster has ever had a rename.
+Asking the other databases for their accounts' names would settle most cases sooner, but not a rename within one database.
+
+**The price.** Among three nodes nearly every forcing now needs `confirm-accounts` before anybody logs in. A fleet pays one call for each database at each start of a node, which was not timed.
+
+## The rules as pure functions
+
+The decisions were spread over tasks in `host` and handlers of the admin API, which no simulation reached. They are now in `candor_cluster`'s `order_rules`, and the tasks only gather facts.
+Its simulation runs three to six nodes through crashes, old and empty disks, outages and restores of etcd, failovers, forcings and confirmations, one write at a time. No order that was in force may be undone unseen.
+It shows that each of five rules is needed, by leaving it out. In 209 of 1,500 runs an undone order was known by name while other accounts went on, so the rules do not pass by making everybody wait. Another 15,000 seeds found nothing.
+
+**It found a bug in its first run** (seed 140). A mark says that orders up to a commit may lack a note. A confirmation removed the marks that the log did not reach, but those also stood for earlier orders, which the log still had.
+A second forcing that went back further undid them unseen. A confirmation now leaves a mark of its own.
+
+It does not cover restores from the archive, growth, or the tasks' own order of calls. `unnoted-orders`, the handing over of notes and `undone-orders` stay, since level 5 needs them.
+
+## Scripts and withdrawals
+
+A restore undid `user script off` unseen, and a restore or a forcing so undid a withdrawal. Both are now orders like the others.
+
+| how a withdrawal is noted | verdict |
+|---|---|
+| A note for each account | Only those accounts would wait. But each costs two writes to etcd, and 65 recipients in a database overflow its list, which then names no order to repeat |
+| One note for the cluster | It needs a commit in every database, and a second kind of record |
+| **One note in each database that has the message** | Built. All logins of that database wait, and confirming withdraws it again, which destroys nothing |
+
+The others were only reasoned about. A withdrawal that misses an account leaves its order open in that database, so a repeat that fails opens no login.
+It costs three writes to etcd for each database, and a wait for the archive. Notes of different databases are now saved 16 at a time.
+
+**What a restore compares.** Suspensions also stop an outbox, and an owner can activate a script again, so neither that count nor the active script shows a `script off`. The listing now counts them.
+Reading each mailbox in the archive for withdrawn mail would add several reads an account. So the listing also has a digest of the account's withdrawals, and a mailbox is read only if that differs.
+A withdrawal counts as undone even if the message came after the restored time. Telling that would take a search of the restored database, to save a wait that ends with the same confirmation.
+
+## A restore for `candor dev`
+
+It can undo an order that got 503 because the archive was away. In one history the archive is flushed and the cluster is lost. In the other the archive is flushed and cut off, an account is locked out, and the cluster is lost. The restore reads the same bytes.
+
+- In the first, `candor dev` must serve the restored mail at once: that is the documented meaning of `candor restore` without hosts. So it cannot wait in the second.
+- Refusing the order while the archive is away changes nothing at that login, which succeeds all the same. It only lets the person in before the restore too.
+
+An [earlier check](limits-and-operators-checked.md#the-rows-of-the-fault-model) refused this argument, since a restore for real hosts makes all logins wait. But that restore has never promised otherwise.
+[A later check](rows-and-rules-checked.md#the-rows-of-the-fault-model) refused it again, and the row is a known issue.
+It stays one because release 0.4.0 documents that only a restore onto real hosts makes all logins wait, and that the `--users` of `candor dev` wait only for a known order. Closing it breaks that for every such restore.
+
+The deletion of a former name was listed with it, and is different: refusing it harms nobody. It now waits for the archive.

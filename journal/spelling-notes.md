@@ -22,9 +22,8 @@ Now no mail follows a note, and the policy refuses the other spellings. An alias
 The map still guesses as well, in `lmtp/guessed_spellings.rs`, so that it never denies an address that 0.4.0 found: neither in a rolling upgrade, nor when a note has been undone. An unknown key therefore costs the reads of both ways.
 
 **After a forcing or a restore.** A note and its address are most often in two databases. While the note's is in doubt, the key gets "try again". `confirm-accounts` then makes the same pass, once for all the databases that are in doubt.
-It cannot wait for databases that are offline, since an operator forces one at a time, so the node goes on trying those in the background.
-
-**Left open.** If that node restarts first, and the offline database returns without a forcing, a note that was undone stays missing. The map then denies a rare mixture that guessing misses.
-To answer "try again" instead, etcd would have to keep which databases the pass still lacks. That is not built. Neither pass was timed on a large fleet.
+It cannot wait for databases that are offline, since an operator forces one at a time. At first the node went on trying those in the background, and the map denied a rare mixture until it got through, or for good if the node restarted.
+Now the command opens the logins, but leaves the database in doubt, and fails. That needs no task and no new record. The price is that all its unknown addresses wait until the other database is back, even in a cluster with no such spelling.
+A flag for the notes alone would spare them, but it must be stored, listed and cleared. Neither pass was timed on a large fleet.
 
 **Tests.** `test_spellings`, with the real Postfix.

@@ -100,4 +100,20 @@ A suite that fails in most runs is worse than a slow one, and the limit is back 
 A hunt for the rest with `tests/run -j 34` was a mistake: that option also lifts the limit on timed tests. Of the 853 tests that ended, 18 failed, nearly all by missing a time limit, such as a failover's 3 s by up to 8 s.
 
 In the last run the black-box tests took about 13 minutes from the end of the release build. The simulator's `cluster` and `cluster_scenarios` took over 100 minutes of processor time
-at idle priority, and ended last. They took 62 before the three-disk rule, so they stand in the way of 15 minutes too. `times.tsv` has not been recorded anew.
+at idle priority, and ended last. They took 62 before the three-disk rule, so they stand in the way of 15 minutes too.
+
+## The suite of 0.5.0
+
+**It takes 34 minutes, and the aim of 15 is missed.** This is one run of 02c2199e, almost alone on 32 cores, with the release build's dependencies cached. All 4,296 tests passed, and `times.tsv` is from it.
+
+| part | CPU seconds | from, to, s |
+|---|--:|--:|
+| Builds and lints | 11,200 | 0 to 972 |
+| The simulator and the model | 12,600 | 374 to 1,715 |
+| The other tests | 18,100 | 248 to 2,048 |
+
+Without the builds, that is 16 minutes of all 32 cores. The other tests also take 20,500 s one after another, which is 28 minutes at 12 at once.
+So 15 minutes need both less work in the searches, and twice as many tests at once without their races.
+
+Races are rarer than they were. At a load of 110 to 275, 1,635 black-box tests of c1b8ebd9 passed, 12 at once. The 70 others lacked a build that we had left out.
+Beside that run two tests failed once each. One had [too little margin](changed-tests.md#a-longer-long-change). In `test_overload`, the greedy account's flood brought no refusal at a load of 225, and that test is unchanged.

@@ -43,3 +43,11 @@ The first half holds. For that node, the run is the same as one in which nothing
    `node remove` fails until every node has heard, so after its success this needs an old or empty disk as well. The fault model now says so.
 
 **Tests.** `test_no_client_has_seen_mail_after_a_time_at_which_a_restore_lacks_it`, `test_members.MissedRemoval` and `test_members.ForgottenRemoval`.
+
+## A node on an old disk
+
+A node counted itself in that majority unless its disk was empty. So among three, one removed node was enough for a node on an old disk. Now every node needs a majority of the others, and the rule for empty disks is gone.
+
+What is left needs most of the other nodes that it knows of to be removed, and to run. To the node that equals a restart while etcd is down, so only waiting for etcd would close it.
+That is one line, in `knows_members`, and promise 36 allows it. It was not taken, since a node that restarts in an outage of etcd would then pass no mail on and be no third disk, which four fault tests demand.
+A copy of the members in `/run` would tell an old disk from a restart of the process, but not after a reboot or in a container. That [was built later](a-start-without-witness.md#removed-nodes-as-a-majority), and in those cases the node waits.

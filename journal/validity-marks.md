@@ -40,7 +40,9 @@ A kept value that no mark covers falls if a forcing or restore undoes its migrat
 |---|---|
 | A mark for each such address | It would move the limit up, but not remove it: 2³² − 1 has no higher value, and each forcing needs another. A source that draws its values at random would put most accounts into etcd |
 | Give the folder a lower value in the migration | To its apps, the value then falls for certain at the cut-over, and they all fetch the folder again |
-| **Refuse the account before anything is changed, unless the operator accepts the risk** | Built, as `--accept-high-validities`. The operator can also lower the value at the source. The others were only reasoned about |
+| Refuse the account, unless the operator accepts the risk | Built first, as `--accept-high-validities`. An option is no fix |
+| **Refuse the account before anything is changed, unless the operator asks for lower values** | Built, as `--renumber-high-validities`. The database itself keeps no such value, whoever sends it. The others were only reasoned about |
 
 That some limit exists is beyond any design. Where it lies is our choice. A value that an earlier pass has brought is not refused, since that would prevent nothing.
+Values that earlier releases kept remain a known issue. Renumbering them at the upgrade would make them fall for certain, and a restore to before it would bring them back.
 The check is in the command's plan, so that a dry run shows it. Dovecot's values are times, which stay below the limit until 2072.

@@ -43,6 +43,30 @@ class AdminEvents(RolesCase):
         self.node.admin("PUT", "/v1/test-users", {"addresses": [USER, OTHER], "password": "shared"})
         self.assertEqual([self.statuses(it, "test-users") for it in (USER, OTHER)], [[200], []])
 
+    def test_events_say_what_was_asked_for_and_hold_no_secret(self):
+        self.token("helpdesk")
+        (self.folder / "users").write_text(f"new@example.test:{{PLAIN}}hush-hush\n{USER}:{{PLAIN}}hush-hush\n")
+        for command in [
+            ("user import", self.folder / "users"),
+            ("user quota", USER, "5MB"),
+            ("user passwd", USER, "--password", "hush-hush"),
+            ("user export", USER, self.folder / "Maildir"),
+            ("migrate", OTHER, "--from", f"maildir:{self.folder}/Maildir"),
+        ]:
+            self.cluster.command(*command)
+
+        def requests(user, text):
+            return [it.get("request") for it in history(self.node, user, event="admin", contains=text)["events"]]
+
+        self.assertEqual([requests(it, "passwd-file") for it in ("new@example.test", USER)], [[None], []])
+        self.assertEqual(requests(USER, "quota"), [{"quota_bytes": 5_000_000}])
+        self.assertEqual(requests(USER, "transfer"), [{"call": "read mail"}])
+        self.assertIn({"call": "copy mail in"}, requests(OTHER, "transfer"))
+        self.assertIn("name=a-helpdesk role=helpdesk", self.cluster.command("history").stdout)
+        looks = self.node.admin("GET", f"/v1/history?contains={OTHER}/history")["events"]
+        self.assertEqual([(it["token"], it["request"]) for it in looks], [("the operator", {"address": OTHER})])
+        self.assertFalse(any("hush-hush" in it.logged() for it in self.cluster.nodes))
+
     def test_no_app_password_gets_a_name_that_no_url_can_have(self):
         for name in (".", ".."):
             done = self.cluster.command("user app-password add", USER, name)

@@ -13,20 +13,6 @@ from test_archive_owner import USER, OwnerCase
 
 
 class OlderCopyUnderTheMountPoint(OwnerCase):
-    def have_it_save_marks(self, node, is_new):
-        """It uploads while it is the only passive."""
-        active, other = (it for it in self.cluster.nodes if it != node)
-        self.cluster.wait_healthy()
-        if not self.cluster.active_on(active):
-            self.cluster.switch_over(0, active)
-            self.cluster.wait_healthy()
-        other.kill()
-        self.deliver([USER])
-        (history,) = (it.parent.name for it in self.archive.path.glob("*/db0"))
-        wait_until(lambda: is_new(Path(history, "serials", str(node.id))), f"new marks of node {node.id}")
-        other.start()
-        self.cluster.wait_healthy()
-
     def test_no_upload_goes_there_however_often_the_folder_is_unmounted(self):
         volume, under = self.folder / "volume", self.folder / "under"
         for it in (volume, under):
@@ -40,13 +26,7 @@ class OlderCopyUnderTheMountPoint(OwnerCase):
         def contents(folder):
             return {it.relative_to(folder): it.read_bytes() for it in folder.glob("*/**/*") if it.is_file()}
 
-        def has_new_content(name):
-            return (volume / name).exists() and (volume / name).read_bytes() != before.get(name)
-
         before = contents(under)
-        # A node that has never uploaded has nothing by which to tell the copy. That is a known issue.
-        for node in self.cluster.nodes:
-            self.have_it_save_marks(node, has_new_content)
         is_done = threading.Event()
 
         def flap():
@@ -69,6 +49,30 @@ class OlderCopyUnderTheMountPoint(OwnerCase):
         self.assertEqual([name for name, content in contents(under).items() if before.get(name) != content], [])
         wait_until(lambda: self.cluster.command("archive flush").returncode == 0, "the archive to catch up")
         self.assert_all_is_restored()
+
+    def test_nor_from_a_node_that_starts_on_it_and_has_nothing_of_its_own_to_tell_it_by(self):
+        under = self.folder / "under"
+        self.addCleanup(shutil.rmtree, under, ignore_errors=True)
+        self.begin()
+        uploader = self.cluster.node(self.cluster.databases()[0]["active"] % 3 + 1)
+        uploader.kill()
+        shutil.copytree(self.archive.path, under)
+        (history,) = (it.parent.name for it in under.glob("*/db0"))
+
+        def content(path):
+            return path.read_bytes() if path.exists() else None
+
+        for node in self.cluster.others(uploader):
+            old, new = (it / history / "serials" / str(node.id) for it in (under, self.archive.path))
+            wait_until(lambda old=old, new=new: content(old) != content(new), "later marks")
+        config = Path(uploader.entry["config"])
+        config.write_text(config.read_text().replace(self.archive.url, f"file://{under}"))
+        before, logged = sorted(under.glob("*/db0/**/*")), len(uploader.logged())
+        uploader.start()
+        wait_until(lambda: "older copy" in uploader.logged()[logged:], "it to refuse the folder", 60)
+        self.deliver([USER])
+        self.cluster.command("archive flush")
+        self.assertEqual(sorted(under.glob("*/db0/**/*")), before)
 
 
 class ShortLivedNodes(OwnerCase):

@@ -150,7 +150,7 @@ class Completeness(OwnerCase):
     def test_a_user_is_restored_to_a_time_within_a_long_change(self):
         self.begin(faulty_disks=True)
         session = self.enterContext(contextlib.closing(self.cluster.living().imap(USER)))
-        session.ok(multiappend("INBOX", [mail.message(f"m{n}", 200) for n in range(2999)]))
+        session.ok(multiappend("INBOX", [mail.message(f"m{n}", 200) for n in range(4999)]))
         session.ok("SELECT INBOX")
         session.ok(f"STORE 1:* +FLAGS.SILENT (\\Deleted {'w' * 3000})")
         before = moment()
@@ -165,7 +165,7 @@ class Completeness(OwnerCase):
             expunge.result()
         for node in self.cluster.nodes:
             node.fault("clear")
-        for at, expected in ((during, "3,001 messages"), (before, "3,000 messages")):
+        for at, expected in ((during, "5,001 messages"), (before, "5,000 messages")):
             session.ok("SELECT INBOX")
             session.ok("STORE 1:* +FLAGS.SILENT (\\Deleted)")
             session.ok("EXPUNGE")

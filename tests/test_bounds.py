@@ -1,6 +1,7 @@
 """Memory and disk space stay bounded."""
 
 import re
+import resource
 import threading
 import time
 from pathlib import Path
@@ -82,6 +83,29 @@ class Bounds(ClusterCase):
     def test_a_node_with_one_copy_gives_freed_memory_back(self):
         for _, after in self.load_one_copy(self.one_copy_a_node(), rounds=3):
             self.assertLessEqual(after, CACHE_MIB + MIB_FOR_A_COPY)
+
+    def test_a_node_with_one_copy_stays_within_its_bound_while_it_hashes_passwords(self):
+        node = self.start(users=1, cache_mib=CACHE_MIB, databases=1).nodes[0]
+        users = [{"address": address(it), "password": f"secret{it}"} for it in range(1, 17)]
+        ended, seen = threading.Event(), []
+
+        def watch():
+            while not ended.wait(0.005):
+                seen.append(own_memory_mib(node))
+
+        watcher = threading.Thread(target=watch)
+        watcher.start()
+        try:
+            in_parallel(lambda it: node.admin("POST", "/v1/users", it), users)
+        finally:
+            ended.set()
+            watcher.join()
+        self.assertLessEqual(max(seen), CACHE_MIB + MIB_FOR_A_COPY)
+
+    def test_a_node_has_room_for_its_clients_sockets_before_they_come(self):
+        node = self.start(users=1, databases=1).nodes[0]
+        room = int(re.search(r"FDSize:\s+(\d+)", Path(f"/proc/{node.pid}/status").read_text())[1])
+        self.assertGreaterEqual(room, min(resource.getrlimit(resource.RLIMIT_NOFILE)[1], 100_000))
 
     def test_a_large_cache_is_no_room_for_huge_pages(self):
         node = self.start(users=1, cache_mib=1024, databases=1).nodes[0]

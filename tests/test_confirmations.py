@@ -19,6 +19,7 @@ class FrontWithoutACopy(Moves, ClusterCase):
             node.pause()
         for node in copies:
             node.kill()
+            node.forget_saved_commits()
         # As if the notes had come too late.
         for key in self.etcd.contents():
             if "/commits/" in key:
@@ -57,4 +58,5 @@ class FrontWithoutACopy(Moves, ClusterCase):
         self.assertIn("of committed log is lost", forced.stdout)
         self.restart_copies(copies)
         self.cluster.wait_healthy()
+        self.assertEqual(self.cluster.command("database confirm-accounts", 0).returncode, 0)
         self.assertEqual(len(front.imap(USER).bodies()), 1)

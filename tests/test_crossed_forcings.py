@@ -38,12 +38,29 @@ class ChangingHands(AccountSteps, SetAsideCase):
         self.order("database confirm-accounts", 0)
         self.assertCountEqual(self.order("user list").split(), [NAME, BOB])
 
+    def test_mail_waits_if_nothing_is_left_of_the_rename_that_took_its_name(self) -> None:
+        self.start(databases=1, users=3)
+        self.order("user rename", address(2), NAME)
+        backup = self.etcd.back_up()
+
+        def pass_the_name_on() -> None:
+            self.order("user delete", ANN)
+            self.order("user rename", BOB, ANN)
+            # A node that still had the note would give it to the restored etcd.
+            wait_until(lambda: '"outcome":"open"' not in "".join(self.etcd.contents().values()), "the rename's note")
+            self.etcd.restore(backup)
+
+        self.lose_and_force(pass_the_name_on)
+        self.assertRaisesRegex(Exception, "451", self.send, ANN, "for its new owner")
+        self.order("database confirm-accounts", 0)
+        self.send(ANN, "on the operator's word")
+
 
 class EtcdDown(AccountSteps, SetAsideCase):
     uses_etcd = True
 
     def test_mail_needs_no_etcd_between_a_forcing_and_its_confirmation(self) -> None:
-        self.start(databases=1, users=2)
+        self.start_with_bystanders(users=2)
         self.order("user rename", ANN, NAME)
         self.lose_and_force(lambda: self.send(BOB, "given up"))
         self.etcd.kill()
@@ -51,7 +68,7 @@ class EtcdDown(AccountSteps, SetAsideCase):
         self.send(NAME, "for a name whose rename was kept")
 
     def assert_only_a_disputed_name_waits(self, lose_etcd: Callable[[], None]) -> None:
-        self.start(databases=1, users=3)
+        self.start_with_bystanders(users=3)
         self.lose_and_force(lambda: (self.order("user delete", ANN), self.order("user rename", BOB, ANN)))
         lose_etcd()
         for node in self.cluster.nodes:

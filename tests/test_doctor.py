@@ -2,6 +2,7 @@
 
 import os
 import pty
+import re
 import shutil
 import subprocess
 import tempfile
@@ -49,7 +50,7 @@ class BeforeTheFirstStart(ClusterCase):
         self.assertFalse(self.data.exists())
 
     def test_the_doctor_names_what_is_wrong(self):
-        self.config.write_text(self.config.read_text().replace("cache_mib = 1024", "cache_mib = 16000000"))
+        self.config.write_text(re.sub(r"cache_mib = \d+", "cache_mib = 16000000", self.config.read_text()))
         self.config.chmod(0o644)
         result = candor("doctor", "--config", self.config)
         self.assertEqual((result.returncode, result.stderr), (1, "candor: 2 checks failed\n"), result.stdout)

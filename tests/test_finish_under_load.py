@@ -35,6 +35,7 @@ class FinishUnderLoad(Steps, FaultCase):
         self.run_load(1)
         for step in (Node.pause, Node.kill):
             in_parallel(step, self.cluster.others(third))
+        in_parallel(Node.forget_saved_commits, (active, acker))
         self.etcd.start()
         in_parallel(Node.start, nodes)
         self.recover()

@@ -73,6 +73,22 @@ class FixtureCase(ClusterCase):
             for part in ("listed", "subscribed", "scripts"):
                 self.assertEqual(found[part], seen[part], (user, part))
 
+    def assert_restores(self, wanted, *arguments):
+        (HOME / "restored").mkdir()
+        source = ["--from", ARCHIVE_URL, "--archive-key", ARCHIVE_KEY]
+        result = candor("restore", *source, "--dir", HOME / "restored/cluster", *arguments)
+        self.assertEqual(result.returncode, 0, result.stderr)
+        self.cluster = Cluster(HOME / "restored", users=1)
+        self.addCleanup(self.cluster.destroy)
+        self.cluster.start()
+        for user, seen in wanted.items():
+            found = self.state(user)
+            for name, folder in found["folders"].items():
+                before = seen["folders"][name]["UIDVALIDITY"]
+                self.assertNotEqual(folder["UIDVALIDITY"], before, (user, name))
+                folder["UIDVALIDITY"] = before
+            self.assertEqual(found, seen, user)
+
 
 class Settled(FixtureCase):
     fixture = "633bdd2-settled"
@@ -108,22 +124,6 @@ class Settled(FixtureCase):
                     session.ok(command)
                 self.assertLess(before, renamed, user)
                 self.assertLess(renamed, session.status("Was")["UIDVALIDITY"], user)
-
-    def assert_restores(self, wanted, *arguments):
-        (HOME / "restored").mkdir()
-        source = ["--from", ARCHIVE_URL, "--archive-key", ARCHIVE_KEY]
-        result = candor("restore", *source, "--dir", HOME / "restored/cluster", *arguments)
-        self.assertEqual(result.returncode, 0, result.stderr)
-        self.cluster = Cluster(HOME / "restored", users=1)
-        self.addCleanup(self.cluster.destroy)
-        self.cluster.start()
-        for user, seen in wanted.items():
-            found = self.state(user)
-            for name, folder in found["folders"].items():
-                before = seen["folders"][name]["UIDVALIDITY"]
-                self.assertNotEqual(folder["UIDVALIDITY"], before, (user, name))
-                folder["UIDVALIDITY"] = before
-            self.assertEqual(found, seen, user)
 
     def test_the_archive_restores_the_latest_state(self):
         self.assert_restores(self.seen["accounts"])
@@ -183,6 +183,14 @@ class NamedAtLevel5(NamedAtLevel4):
     fixture = "eb2a6d86-named"
 
 
+class SettledAtLevel6(Settled):
+    fixture = "0.5.0-settled"
+
+
+class NamedAtLevel6(NamedAtLevel4):
+    fixture = "0.5.0-named"
+
+
 def archived_objects():
     return {it: it.stat().st_mtime_ns for it in (HOME / "archive").rglob("*") if it.is_file()}
 
@@ -231,6 +239,44 @@ class InterruptedAtLevel4(Interrupted):
 
 class InterruptedAtLevel5(Interrupted):
     fixture = "eb2a6d86-interrupted"
+
+
+class InterruptedAtLevel6(Interrupted):
+    fixture = "0.5.0-interrupted"
+
+
+class Hosted(FixtureCase):
+    """Three sites with cold mail, a domain's limits and a withdrawal. Only a stand-in has the last message."""
+
+    fixture = "0.5.0-hosted"
+
+    def test_all_is_as_clients_saw_it_and_the_operators_orders_hold(self):
+        self.unpack_with_etcd(self.fixture)
+        fixtures.start_from_configs(self.cluster)
+        self.await_readiness()
+        self.assert_as_seen()
+        self.assertEqual(fixtures.hosting(self.cluster), self.seen["hosting"])
+        self.assert_every_folder_takes_mail()
+
+        node = self.cluster.living()
+        refused = self.cluster.command("user add", "sixth@example.test", "--password", PASSWORD)
+        self.assertIn("5 accounts", refused.stderr)
+        # The domain's token has suspended it, and so may resume it.
+        resumed = node.http("POST", "/v1/users/barred@example.test/resume", f"Bearer {self.seen['domain_token']}")
+        self.assertLess(resumed[0], 300, resumed)
+        self.succeed("message reinstate", self.seen["withdrawal"])
+        [bait] = node.imap("barred@example.test").bodies().values()
+        self.assertIn(fixtures.WITHDRAWN_ID.encode(), bait)
+
+        for verb in ("archive claim", "archive flush", "cold verify"):
+            self.succeed(verb)
+        self.assertEqual(node.status()["cold"]["messages"], 2)
+        self.assert_copies_identical()
+
+    def test_the_archive_alone_restores_the_cold_mail(self):
+        self.unpack(self.fixture)
+        shutil.rmtree(HOME / "cold")
+        self.assert_restores(self.seen["earlier"]["accounts"])
 
 
 class GoingBack(FixtureCase):

@@ -202,6 +202,7 @@ class DeadNodes(ForcingCase):
             log.write({at: bytes(8) for at in found if at >= 0})
             for segment in log.path.parent.glob("segment-*"):
                 segment.unlink()
+            node.empty_stand_in()
             node.start()
         if away:
             self.wait_for("online")
@@ -271,6 +272,7 @@ class LostLog(ForcingCase):
         self.cluster.checkpoint()
         for node in nodes:
             node.kill()
+            node.empty_stand_in()
         # Every disk forgets the last checkpoint, and a block of the log after it.
         for path, contents in old.items():
             path.write_bytes(contents)
@@ -282,6 +284,7 @@ class LostLog(ForcingCase):
         wait_until(lambda: "lost committed log" in self.force(0).stdout, self.cluster.summary)
 
         self.force_on()
+        self.confirm_accounts()
         new = self.deliver(self.a, "new", 1)
         self.cluster.wait_healthy()
         for node in nodes:

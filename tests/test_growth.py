@@ -131,6 +131,7 @@ class Commands(Growing):
         for node in cluster.nodes:
             node.kill()
         for node, disk in zip(cluster.nodes, old, strict=True):
+            node.empty_stand_in()
             shutil.rmtree(node.data / "db0")
             (disk / "db0").rename(node.data / "db0")
             node.start()
@@ -138,6 +139,9 @@ class Commands(Growing):
         wait_until(lambda: cluster.databases()[0]["state"] == "waiting", cluster.summary)
         self.succeed("database force-activate", 0, "--accept-data-loss")
 
+        self.assertEqual(self.mailbox(moved[0]), before[self.users().index(moved[0])])
+        self.assert_each_account_once(cluster)
+        self.succeed("database confirm-accounts", 0)
         self.assertEqual(self.all_mail(), before)
         self.assert_each_account_once(cluster)
         for user, status in self.statuses().items():

@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import unittest
 from collections.abc import Callable
 
 from harness import mail
@@ -87,6 +88,16 @@ class Forced(AccountSteps, ClusterCase):
             self.assertEqual(session.status("INBOX", "MESSAGES")["MESSAGES"], 1)
         self.assertEqual(self.login_result(first_address), "AUTHENTICATIONFAILED")
 
+    @unittest.expectedFailure
+    def test_a_deleted_account_that_comes_back_needs_no_new_name(self) -> None:
+        self.start(databases=2, users=8).wait_healthy()
+        users = {self.cluster.database_of(it): it for it in map(address, range(8))}
+        name, first_address = users[0], users[1]
+        self.order("user delete", name)
+        self.order("user rename", first_address, name)
+        self.undo(1, lambda: (self.order("user delete", name), self.add_account(name)))
+        self.order("database confirm-accounts", 1)
+
     def assert_mail_waits(self, name: str) -> None:
         for node in self.cluster.nodes:
             with contextlib.closing(node.lmtp()) as lmtp, self.assertRaisesRegex(Exception, "451"):
@@ -118,6 +129,7 @@ class Forced(AccountSteps, ClusterCase):
         cluster.wait_healthy()
         for node in cluster.nodes:
             node.kill()
+            node.empty_stand_in()
         for node in others:
             shutil.rmtree(node.data / f"db{database}")
             shutil.copytree(before[node] / f"db{database}", node.data / f"db{database}")

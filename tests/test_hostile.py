@@ -151,6 +151,8 @@ class Limits(BystanderCase):
         def let_pass(seconds):
             clock.jump_monotonic(seconds)
             clock.wait_until_monotonic_is_seen()
+            # The kernel's clock has not moved, so the sessions' thread sleeps on until a client wakes it.
+            node.imap().close()
 
         answer = b"x OK"
         for _ in range(30):

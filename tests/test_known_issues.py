@@ -69,7 +69,7 @@ class LoneActive(Moves, ClusterCase):
         request = {"from": passives[0].id, "to": self.joining.id}
         begin = lambda: active.http("POST", "/v1/databases/0/move", f"Bearer {active.token}", request)
         wait_until(lambda: begin()[0] < 300, "the move to begin", pause=0.5)
-        gives_up = lambda: "rebuilds none alone" in self.cluster.command("status").stdout
+        gives_up = lambda: "may not rebuild the others" in self.cluster.command("status").stdout
         wait_until(lambda: self.joining.id in self.holders() or gives_up(), "the move to end or wait", pause=0.2)
 
     def validity(self):

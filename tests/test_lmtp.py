@@ -93,8 +93,8 @@ class Lmtp(ClusterCase):
             self.assertIn(self.lmtp.code_for(line), (500, 501), line)
         for line in (b"DATA", b"RCPT TO:<user0@example.test>"):
             self.assertEqual(self.lmtp.code_for(line), 503, line)
-        self.lmtp.send(b"MAIL FROM:<>\r\nRCPT TO:<user0@elsewhere.test>\r\nDATA\r\nRSET\r\n")
-        self.assertEqual(self.codes(4), [250, 550, 503, 250])
+        self.lmtp.send(b"MAIL FROM:<>\r\nRCPT TO:<user0@elsewhere.test>\r\nNOOP\r\nDATA\r\nRSET\r\n")
+        self.assertEqual(self.codes(5), [250, 550, 250, 503, 250])
         self.lmtp.deliver(address(0), mail.message("after"))
         self.assertEqual(len(self.inbox(address(0))), 1)
 

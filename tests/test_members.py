@@ -30,11 +30,11 @@ class Replacement(Fleet, FaultCase):
         self.start(databases=3, racks=3, cache_mib=8).wait_healthy()
         return Load(self.cluster)
 
-    def add(self, rack):
+    def add(self, rack, id=4):
         port = claim_ports()
-        self.assertIn("Node 4 is in", self.succeed("node add", f"127.0.0.1:{port}={rack}"))
-        folder = self.cluster.dir / "node4"
-        entry = {"id": 4, "pid": 0, "data_dir": folder / "data"}
+        self.assertIn(f"Node {id} is in", self.succeed("node add", f"127.0.0.1:{port}={rack}"))
+        folder = self.cluster.dir / f"node{id}"
+        entry = {"id": id, "pid": 0, "data_dir": folder / "data"}
         entry["command"] = [CANDOR, "node", "--config", folder / "config.toml"]
         for offset, name in enumerate(("imap", "lmtp", "admin", "peer")):
             entry[name] = f"127.0.0.1:{port + offset}"
@@ -272,7 +272,7 @@ class MissedRemoval(Fleet, Moves, ClusterCase):
 
     def test_removed_nodes_that_make_up_its_majority_are_trusted_until_it_hears(self):
         """The limit that the fault model states."""
-        self.start(nodes=5, databases=1, users=1).wait_healthy()
+        self.start(nodes=6, databases=1, users=1).wait_healthy()
         removed, (away, informed), active = self.strangers(), self.passives(), self.active()
         for node in removed:
             node.kill()

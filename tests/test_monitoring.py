@@ -19,7 +19,7 @@ class Monitoring(ClusterCase):
         runbooks = (MONITORING.parents[1] / "docs/operating/runbooks.md").read_text()
         self.assertEqual(re.findall(r"alert: (\w+)", rules), re.findall(r"(?m)^## (Candor\w+)", runbooks))
 
-        self.start(databases=1, users=1, tls=True, archive=f"file://{self.folder}/archive")
+        self.start(databases=1, users=1, tls=True, **{it: f"file://{self.folder}/{it}" for it in ("archive", "cold")})
         prometheus = Prometheus(self)
         dashboard = (MONITORING / "dashboard.json").read_text()
         for name, value in (("$job", "candor"), ("$instance", ".*"), ("$__rate_interval", "5m")):

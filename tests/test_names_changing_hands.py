@@ -21,7 +21,7 @@ class ChangingHands(AccountSteps, ClusterCase):
     def migrate(self, name: str, validity: int) -> str:
         self.sources += 1
         source = maildir(self.folder / f"source{self.sources}", validity, f"from source {self.sources}")
-        self.order("migrate", name, "--from", source, "--accept-high-validities")
+        self.order("migrate", name, "--from", source, "--renumber-high-validities")
         return source
 
     def ids_of_new_mail(self, name: str) -> tuple[int, str]:
@@ -66,14 +66,14 @@ class ChangingHands(AccountSteps, ClusterCase):
         self.assertEqual(len(set(uidls)), len(uidls), uidls)
 
     def test_two_migrated_accounts_with_one_uidvalidity_do_not_pass_for_each_other(self) -> None:
-        for number, validity in enumerate((LOW, HIGH, 4_000_000_000)):
+        for number, validity in enumerate((LOW, HIGH, 4_000_000_000, 3 << 30)):
             old, new = address(2 * number), address(2 * number + 1)
             self.migrate(old, validity)
-            source = self.migrate(new, validity)
+            source, earlier = self.migrate(new, validity), self.validity(old)
             self.order("user delete", old)
             self.order("user rename", new, old)
             renumbered = self.validity(old)
-            self.assertNotEqual(renumbered, validity)
+            self.assertGreater(renumbered, earlier)
             self.order("migrate", old, "--from", source, "--final")
             self.assertEqual(self.validity(old), renumbered)
 

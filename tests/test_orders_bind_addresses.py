@@ -56,6 +56,7 @@ class MovedBack(AccountSteps, ClusterCase):
         self.order("user passwd", changed, "--password", NEW_PASSWORD)
         in_parallel(lambda node: node.kill(), cluster.nodes)
         for node in cluster.nodes:
+            node.empty_stand_in()
             for database in databases:
                 shutil.rmtree(node.data / f"db{database}")
             if 0 in databases:

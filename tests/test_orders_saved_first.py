@@ -1,7 +1,5 @@
 """An order is applied only once etcd or a majority of the nodes has saved it, and a forcing reads both."""
 
-import unittest
-
 from harness.accounts import AccountSteps
 from harness.case import ClusterCase
 from harness.cluster import Node, address
@@ -83,6 +81,5 @@ class OldDisk(HangingEtcd):
         self.force_on([outdated, absent])
         self.result = self.login_result(LOCKED_OUT, node=absent)
 
-    @unittest.expectedFailure
     def test_a_lockout_that_only_an_old_disk_has_forgotten_lets_nobody_in(self) -> None:
         self.assertNotEqual(self.result, "OK")

@@ -1,13 +1,14 @@
 """A crowd is told to try again before its mail is read, but only if it is too much work."""
 
 import re
+import signal
 import threading
 
 from harness import mail
 from harness.case import ClusterCase
 from harness.cluster import address
 from harness.lmtp import LmtpError
-from harness.system import in_parallel
+from harness.system import in_parallel, wait_until
 
 # Several times what makes a node crowded, and within the usual limit of 1,024 open files.
 CROWD = 500
@@ -73,3 +74,52 @@ class Crowds(ClusterCase):
         self.assertEqual(self.metric(self.door, "operations_refused"), refused)
         self.assertGreater(sum(self.metric(node, "share_delays") for node in self.cluster.nodes), 0)
         self.assertEqual(self.door.imap(address(0)).status("INBOX")["MESSAGES"], saved)
+
+    def test_only_a_message_for_many_gives_way_and_each_recipient_gets_it_once(self):
+        self.senders[0].deliver(address(0), mail.message("personal", 900_000))
+        self.assertEqual(self.metric(self.door, "bulk_calls"), 0)
+        readers, letters = [address(number) for number in range(1, 101)], 8
+
+        def send(sender):
+            recipients = "".join(f"RCPT TO:<{it}>\r\n" for it in readers)
+            sender.send(f"MAIL FROM:<>\r\n{recipients}DATA\r\n".encode())
+            for code in [250] * (1 + len(readers)) + [354]:
+                sender.expect(code)
+            sender.finish(mail.message("newsletter"))
+            for _ in readers[1:]:
+                sender.expect(250)
+
+        in_parallel(send, self.senders[:letters])
+        self.assertGreaterEqual(self.metric(self.door, "bulk_calls"), letters * len(readers))
+        for reader in readers[::9]:
+            self.assertEqual(self.door.imap(reader).status("INBOX")["MESSAGES"], letters)
+
+    def test_a_starved_node_sends_its_crowd_away_and_takes_clients_again_once_it_has_time(self):
+        session, has_time = self.door.imap(address(0)), threading.Event()
+
+        def starve():
+            while not has_time.is_set():
+                self.door.signal(signal.SIGSTOP)
+                has_time.wait(0.15)
+                self.door.signal(signal.SIGCONT)
+                has_time.wait(0.02)
+
+        def has_refused_some():
+            for number, sender in enumerate(self.senders):
+                sender.send(f"RSET\r\nMAIL FROM:<>\r\nRCPT TO:<{address(number)}>\r\n".encode())
+            for sender in self.senders:
+                self.assertIn([sender.reply()[0] for _ in range(3)], ([250, 250, 250], [250, 250, 451]))
+            return self.metric(self.door, 'operations_refused_total{cause="starvation"')
+
+        starving = threading.Thread(target=starve)
+        starving.start()
+        try:
+            wait_until(has_refused_some, "the node to find that it is starved", seconds=120)
+            self.assertRegex(session.line(), rb"^\* BYE \[UNAVAILABLE\] This server is too busy")
+            self.assertEqual(self.door.http("GET", "/readyz")[0], 503)
+        finally:
+            has_time.set()
+            starving.join()
+        wait_until(lambda: "takes clients again" in self.door.logged(), "the node to recover", seconds=120)
+        self.door.lmtp().deliver(address(0), mail.message("afterwards"))
+        self.assertEqual(self.door.imap(address(0)).status("INBOX")["MESSAGES"], 1)

@@ -1,10 +1,11 @@
 """Mail that only a set-aside copy has is put back, and its pages are repaired from there."""
 
 import contextlib
+import json
 
 from harness import mail
 from harness.case import ClusterCase
-from harness.cluster import address
+from harness.cluster import Node, address
 from harness.disk import LOG_BYTES, PAGE_BYTES, Pages, holding
 from harness.system import in_parallel, wait_until
 from test_moves import Moves
@@ -13,6 +14,22 @@ ANN, BOB, NEW = address(0), address(1), "new@example.test"
 
 
 class SetAsideCase(Moves, ClusterCase):
+    spares_bystanders = False
+
+    def start_with_bystanders(self, **options):
+        """Five nodes hold nothing, and run on through `lose_and_force`. So it is known which orders that undoes."""
+        self.start(nodes=10, databases=1, **options).wait_healthy()
+        for node in self.cluster.nodes:
+            wait_until(lambda node=node: "vouch for the lockouts" in node.logged(), "its first commit")
+        self.spares_bystanders = True
+
+    def nodes_that_forget(self):
+        if not self.spares_bystanders:
+            return self.cluster.nodes
+        [stored] = (it for key, it in self.etcd.contents().items() if key.endswith("/databases/0"))
+        ids = {*self.holders(), *json.loads(stored)["assignment"]["stand_ins"]}
+        return [it for it in self.cluster.nodes if it.id in ids]
+
     def deliver(self, user, name, size=40_000):
         message = mail.message(name, size)
         with contextlib.closing(self.cluster.living().lmtp()) as lmtp:
@@ -33,12 +50,13 @@ class SetAsideCase(Moves, ClusterCase):
         work()
         if lets_it_settle:
             self.cluster.wait_healthy()
-        for node in self.cluster.nodes:
+        forgetful = self.nodes_that_forget()
+        for node in forgetful:
             node.kill()
             node.empty_stand_in()
         for node in others:
             node.replace_disk(before[node])
-        in_parallel(lambda node: node.start(), [it for it in self.cluster.nodes if it != witness])
+        in_parallel(lambda node: node.start(), [it for it in forgetful if it != witness])
         force = ("database force-activate", 0)
         wait_until(lambda: "Answering" in self.cluster.command(*force).stdout, "it to wait")
         self.succeed(*force, "--accept-data-loss")
@@ -83,6 +101,29 @@ class PutBack(SetAsideCase):
         self.assertEqual(self.bodies(BOB, "Filed"), [filed])
         self.succeed("database put-back", 0, "--user", ANN, "--with-deleted")
         self.assertEqual(self.bodies(ANN), [kept, since, *lost, deleted])
+
+    def test_so_does_mail_that_a_power_cut_has_left_only_in_the_actives_stand_in_files(self):
+        self.start(databases=1, users=1, cache_mib=4).wait_healthy()
+        witness, others = self.active(), self.passives()
+        log = witness.data / "db0/log"
+        self.deliver(ANN, "kept")
+        self.cluster.checkpoint()
+        before = {node: node.copy_disk(self.folder / f"before-{node.id}") for node in others}
+        older = log.read_bytes()
+        self.deliver(ANN, "lost")
+        for step in (Node.pause, Node.kill):
+            in_parallel(step, self.cluster.nodes)
+        log.write_bytes(older)
+        for node in others:
+            node.replace_disk(before[node])
+            node.start()
+        force = ("database force-activate", 0)
+        wait_until(lambda: "Answering" in self.cluster.command(*force).stdout, "it to wait")
+        self.succeed(*force, "--accept-data-loss")
+        witness.start()
+        wait_until(lambda: list(witness.data.glob("set-aside/*-diverged")), "it to be set aside")
+        self.cluster.wait_healthy()
+        self.assertIn("Put back 1 message", self.succeed("database put-back", 0))
 
     def test_an_account_that_was_added_since_gets_mail_only_on_the_operators_word(self):
         self.start(databases=1, users=1, cache_mib=4).wait_healthy()

@@ -59,6 +59,7 @@ class Restores(Growing):
         for node in cluster.nodes:
             node.kill()
         for node in cluster.nodes:
+            node.empty_stand_in()
             shutil.rmtree(node.data / name)
             (self.folder / f"old{node.id}").rename(node.data / name)
             node.start()

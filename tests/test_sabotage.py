@@ -9,6 +9,7 @@ Where a second defence would hide the first, the scenario takes it away by a fau
 
 import contextlib
 import os
+import shutil
 import subprocess
 import time
 from pathlib import Path
@@ -179,10 +180,9 @@ class Scenarios:
         for node in self.cluster.nodes:
             # Only the next message is to be at stake. Losing the epoch's start would be noticed.
             subprocess.run(["sync", node.data / "db0", node.data / "db0/log"], check=True)
-            # A new twin syncs by itself, at any moment. Holding that sync would hold the log's writes.
             # The sabotaged build may not sync at all. The fault that must strike is the power loss.
             with proofs.waived():
-                self.disks[node].lie("ignore_sync", "db0/twin")
+                self.disks[node].lie(self.fault_of_twin, "db0/twin")
                 self.disks[node].lie("hang_sync", "db0/[!t]*")
         finish().join(PATIENCE_SECONDS)
         self.assertGreater(self.disks.cut_power(*self.cluster.nodes, survivors="none"), 0)
@@ -201,11 +201,15 @@ class Scenarios:
         # In the log's first lap, many writes need new blocks, and so go to the threads.
         for _ in range(LOG_BYTES // 4_000_000 + 2):
             self.client(self.active).deliver(4_000_000)
-        for _ in range(3):
+        for attempt in range(3):
             self.settled_pages()
             self.etcd.kill()
             for node in self.cluster.nodes:
-                subprocess.run(["sync", node.data / "db0/log"], check=True)
+                # Each sync of these files would flush the device, and the ring's writes with it.
+                elsewhere = self.folder / f"stand-in-{node.id}-{attempt}"
+                (node.data / "stand-in").mkdir(exist_ok=True)
+                (node.data / "stand-in").symlink_to(shutil.move(node.data / "stand-in", elsewhere))
+                subprocess.run(["sync", node.data, node.data / "db0/log"], check=True)
             client, before = self.client(self.active), device_bytes(self.active)
             for _ in range(5):
                 client.deliver()
@@ -220,6 +224,7 @@ class Scenarios:
             self.etcd.start()
             for node in self.cluster.nodes:
                 # Or the database would wait, and no client would see the loss.
+                (node.data / "stand-in").unlink()
                 node.forget_saved_commits()
                 node.start()
             self.cluster.wait_healthy()
@@ -312,6 +317,8 @@ class Scenarios:
 
 class Sabotaged(Scenarios, ClusterCase):
     binary = SABOTAGED
+    # A new twin syncs by itself, at any moment. Holding that sync would hold the log's writes.
+    fault_of_twin = "ignore_sync"
 
     def judge(self, kind, violations):
         self.assertIn(kind, [violation.kind for violation in violations], violations)
@@ -320,6 +327,8 @@ class Sabotaged(Scenarios, ClusterCase):
 
 class Release(Scenarios, ClusterCase):
     binary = cluster.CANDOR
+    # Two copies sync only their twins, so a sync that was ignored would count for a commit.
+    fault_of_twin = "hang_sync"
 
     def judge(self, _, violations):
         self.assertEqual(violations, [])

@@ -3,6 +3,7 @@
 import contextlib
 import statistics
 import time
+import unittest
 
 from harness import mail
 from harness.case import FAILOVER_LIMIT_SECONDS, ClusterCase
@@ -14,7 +15,7 @@ from harness.system import wait_until
 
 
 class AfterADeath(ClusterCase):
-    def time_deliveries(self, nodes, round_trip_seconds):
+    def time_deliveries(self, nodes, round_trip_seconds, deliveries=10):
         """Kills the active. Returns the wait for the first delivery, and the median of some more."""
         etcd = Etcd(self.folder)
         self.addCleanup(etcd.kill)
@@ -38,7 +39,7 @@ class AfterADeath(ClusterCase):
         wait_for_delivery()
         distant.delay_seconds = round_trip_seconds
         active.kill()
-        first, *later = (wait_for_delivery() for _ in range(10))
+        first, *later = (wait_for_delivery() for _ in range(deliveries))
         self.assertGreater(first, round_trip_seconds, "the failover did not meet the slow etcd")
         return first, statistics.median(later)
 
@@ -46,6 +47,15 @@ class AfterADeath(ClusterCase):
         first, later = self.time_deliveries(3, 0.34)
         self.assertLess(first, FAILOVER_LIMIT_SECONDS)
         self.assertLess(later, 1.5 * 0.34)
+
+    def test_each_step_of_a_failover_is_one_round_trip(self):
+        """Two would be more than a call to etcd may take, so mail would never flow again."""
+        self.assertLess(self.time_deliveries(3, 0.8, deliveries=2)[0], 30)
+
+    @unittest.expectedFailure
+    def test_mail_flows_in_time_however_far_etcd_is(self):
+        """Its three round trips alone take longer."""
+        self.assertLess(self.time_deliveries(3, 1.2, deliveries=2)[0], FAILOVER_LIMIT_SECONDS)
 
     def test_among_four_nodes_no_change_waits(self):
         self.assertLess(self.time_deliveries(4, 0.2)[1], 0.15)

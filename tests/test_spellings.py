@@ -136,7 +136,8 @@ class Upgrade(WithPostfix, Steps, ClusterCase):
 
 
 class Forcing(WithPostfix, SetAsideCase):
-    def test_notes_that_a_forcing_has_undone_are_put_back(self):
+    def undo_notes(self):
+        """Returns the addresses that are left."""
         self.start(databases=2, users=1)
         # Their notes lie in either database. Only database 0 is forced.
         addresses = [f"\ufb01fi{number}@example.test" for number in range(12)]
@@ -150,6 +151,7 @@ class Forcing(WithPostfix, SetAsideCase):
         self.cluster.wait_healthy()
         for node in self.cluster.nodes:
             node.kill()
+            node.empty_stand_in()
         for node, old in before.items():
             shutil.rmtree(node.data / "db0")
             shutil.copytree(old / "db0", node.data / "db0")
@@ -157,6 +159,29 @@ class Forcing(WithPostfix, SetAsideCase):
         force = ("database force-activate", 0, "--accept-data-loss")
         wait_until(lambda: self.cluster.command(*force).returncode == 0, "the forcing")
         self.start_postfix()
+        return kept
+
+    def test_a_database_stays_in_doubt_while_the_one_with_the_addresses_is_offline(self):
+        kept = self.undo_notes()
+        self.cluster.wait_healthy()
+        for node in self.cluster.nodes:
+            node.kill()
+            (node.data / "db1").rename(node.data / "away")
+        in_parallel(lambda node: node.start(), self.cluster.nodes)
+        wait_until(lambda: self.cluster.databases()[0]["state"] == "online", self.cluster.summary)
+        self.assertIn("Confirm again", self.cluster.command("database confirm-accounts", 0).stderr)
+        for node in self.cluster.nodes:
+            node.kill()
+            shutil.rmtree(node.data / "db1", ignore_errors=True)
+            (node.data / "away").rename(node.data / "db1")
+        in_parallel(lambda node: node.start(), self.cluster.nodes)
+        self.cluster.wait_healthy()
+        self.assertEqual({self.send(it) for it in kept} - {250}, {451})
+        self.succeed("database confirm-accounts", 0)
+        self.assertEqual([self.send(it) for it in kept], [250] * len(kept))
+
+    def test_notes_that_a_forcing_has_undone_are_put_back(self):
+        kept = self.undo_notes()
         self.assertIn(451, [self.send(it) for it in kept])
         self.succeed("database confirm-accounts", 0)
         self.assertEqual([self.send(it) for it in kept], [250] * len(kept))

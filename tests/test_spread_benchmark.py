@@ -12,7 +12,7 @@ from unittest import mock
 from harness.case import ClusterCase
 from harness.cluster import CANDOR, address, candor
 from harness.etcd import Etcd
-from harness.system import claim_ports, wait_until
+from harness.system import claim_ports, process_state, wait_until
 
 BENCH = Path(__file__).parents[1] / "target/release/candor-bench"
 SABOTAGED = os.environ.get("CANDOR_SABOTAGED") or Path(__file__).parents[1] / "target/sabotaged/release/candor"
@@ -82,7 +82,18 @@ class Spread(ClusterCase):
         driver.send_signal(signal.SIGCONT)
         driver.communicate(timeout=300)
         self.assertEqual(driver.returncode, 1)
-        self.assertRegex(self.step("report", self.folder / "0.json", code=1), f"share 0: .*{address(USERS - 1)}")
+        report = self.step("report", self.folder / "0.json", code=1)
+        self.assertRegex(report, f"share 0: .*Lost: .*{address(USERS - 1)}")
+        self.assertIn("\n0 time-outs", report)
+
+    def test_a_driver_sends_the_clients_of_a_silent_node_elsewhere(self):
+        lost = self.start().nodes[1]
+        driver = self.drive(self.cluster.dir / "cluster.json", 0, int(time.time()) + 10, stderr=subprocess.PIPE)
+        next(line for line in driver.stderr if "the load starts" in line)
+        self.launch(BENCH, "spread", "lose", "--start-at", int(time.time()), "--from", 3, "--to", 900, lost.pid)
+        complaints = driver.communicate(timeout=300)[1]
+        self.assertEqual(driver.returncode, 0, complaints)
+        wait_until(lambda: process_state(lost.pid)[0] == "T", "the node to be silent")
 
     def test_thin_copies_claim_200_gb_pass_the_scrubber_and_serve_mail(self):
         self.enterContext(mock.patch.dict(os.environ, CANDOR_SABOTAGE="thin-copies,no-uid-skip"))

@@ -43,7 +43,15 @@ class StandInOutages(Moves, ClusterCase):
         # Nothing has shown yet that etcd is down, so this one is stored, and its sender left in doubt.
         is_put_off(mail.message("the first"))
         in_parallel(is_put_off, [message] * 3)
+        # Each would hold its connection for 8 s if it were not refused at once.
+        began = time.monotonic()
+        for _ in range(10):
+            is_put_off(message)
+        self.assertLess(time.monotonic() - began, 40)
+        link_is_up = f"the link to node {stand_in.id} is up"
+        links = self.holder.logged().count(link_is_up)
         stand_in.start()
+        wait_until(lambda: self.holder.logged().count(link_is_up) > links, link_is_up)
         self.deliver(message)
         with contextlib.closing(self.holder.imap(USER)) as session:
             self.assertEqual(list(map(mail.without_trace, session.bodies().values())).count(message), 1)

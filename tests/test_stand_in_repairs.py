@@ -33,7 +33,7 @@ class StandInRepairs(Moves, ClusterCase):
         with contextlib.closing(active.lmtp()) as lmtp:
             lmtp.deliver(USER, mail.message("later"))
         self.cluster.checkpoint()
-        for step in ("pause", "kill"):
+        for step in ("pause", "kill", "forget_saved_commits"):
             for node in self.liars:
                 getattr(node, step)()
         line = PRECIOUS.split(b"\r\n")[500]

@@ -3,8 +3,9 @@
 import contextlib
 import json
 import shutil
+import unittest
 
-from harness import mail
+from harness import mail, small_disks
 from harness.case import ClusterCase
 from harness.cluster import address
 from harness.system import in_parallel, wait_until
@@ -36,15 +37,18 @@ class StandIns(Moves, ClusterCase):
         with contextlib.closing(self.holder.lmtp()) as lmtp:
             lmtp.deliver(USER, message)
 
-    def forget_mail_and_crash(self):
+    def forget_mail_and_crash(self, later=()):
         """With etcd down, both copies that are left forget a message. Then every node crashes."""
         self.etcd.kill()
         for node in (self.holder, self.acker):
             node.fault("start-cache-fault")
-        self.deliver()
+        for message in (PRECIOUS, *later):
+            self.deliver(message)
         for step in ("pause", "kill"):
             for node in self.cluster.others(self.third):
                 getattr(node, step)()
+        for node in (self.holder, self.acker):
+            node.forget_saved_commits()
         self.etcd.start()
 
     def start_all_but(self, *absent):
@@ -63,6 +67,33 @@ class StandIns(Moves, ClusterCase):
         self.forget_mail_and_crash()
         self.start_all_but(self.third)
         self.assert_keeps_the_mail()
+
+    def test_so_it_is_if_they_forget_much(self):
+        self.prepare(4)
+        self.drop_the_third()
+        self.forget_mail_and_crash(mail.message(number, 4_000_000) for number in range(16))
+        self.assertGreater(self.held_bytes(self.stand_ins()[0]), 40 << 20)
+        self.start_all_but(self.third)
+        self.assert_keeps_the_mail()
+
+    def test_a_former_stand_in_is_not_removed_while_its_log_is_needed(self):
+        self.prepare(5)
+        self.drop_the_third()
+        self.deliver()
+        former = max(self.stand_ins(), key=self.held_bytes)
+        former.kill()
+        wait_until(lambda: former not in self.stand_ins(), "another stand-in")
+        self.holder.admin("POST", f"/v1/nodes/{former.id}/drain")
+        former.start()
+
+        def remove():
+            ended = self.cluster.command("node remove", former.id, "--accept-shared-secrets")
+            return ended.returncode, ended.stdout + ended.stderr
+
+        wait_until(lambda: "holds log of database 0 as a stand-in" in remove()[1], remove)
+        self.third.start()
+        wait_until(lambda: self.held_bytes(former) == 0, "the stand-in to drop its log")
+        self.assertNotIn("as a stand-in", remove()[1])
 
     def test_among_nine_nodes_the_stand_in_that_has_the_mail_is_waited_for(self):
         self.prepare(9)
@@ -159,3 +190,60 @@ class StandIns(Moves, ClusterCase):
         self.holder.admin("POST", f"/v1/nodes/{drained.id}/drain")
         others = {node.id for node in self.strangers()} - {dead.id, drained.id}
         wait_until(lambda: {node.id for node in self.stand_ins()} == others, "other stand-ins")
+
+
+class SmallDisks(Moves, ClusterCase):
+    """One dead passive among six nodes."""
+
+    uses_etcd = True
+
+    def setUp(self):
+        super().setUp()
+        cluster = self.new_cluster(nodes=6, databases=1, users=1, cache_mib=4, faulty_disks=True)
+        small_disks.mount(self, cluster, [1000] * 6)
+        self.cluster.start()
+        self.cluster.wait_healthy()
+        self.holder, (acker, third) = self.active(), self.passives()
+        wait_until(lambda: len(record(self.etcd).get("stand_ins", [])) == 2, "the stand-ins")
+        third.kill()
+        self.acker = acker
+        wait_until(lambda: record(self.etcd)["ackers"] == [acker.id], "the ackers")
+        self.spare = [it for it in self.cluster.nodes if it not in (self.holder, acker, third)]
+
+    def deliver(self, megabytes):
+        with contextlib.closing(self.holder.lmtp()) as lmtp:
+            for number in range(megabytes // 4):
+                lmtp.deliver(USER, mail.message(number, 4_000_000))
+
+    def test_mail_goes_on_without_etcd_when_both_stand_ins_are_full(self):
+        # That leaves each the least room, 32 MiB.
+        for node in self.spare:
+            node.set_repair(kept_log_percent=1)
+        self.etcd.kill()
+        self.deliver(140)
+        # Only a node that the record does not name has this, once both copies forget it.
+        liars = [self.holder, self.acker]
+        for node in liars:
+            node.fault("start-cache-fault")
+        with contextlib.closing(self.holder.lmtp()) as lmtp:
+            lmtp.deliver(USER, PRECIOUS)
+        for step in ("pause", "kill"):
+            for node in (*liars, *self.spare):
+                getattr(node, step)()
+        for node in liars:
+            node.forget_saved_commits()
+        self.etcd.start()
+        in_parallel(lambda node: node.start(), [*liars, *self.spare])
+        with contextlib.closing(self.active().imap(USER)) as session:
+            self.assertEqual(list(map(mail.without_trace, session.bodies().values()))[35:], [PRECIOUS])
+
+    @unittest.expectedFailure
+    def test_a_stand_in_whose_disk_fills_gives_room_back(self):
+        def held(node):
+            return sum(path.stat().st_size for path in node.data.glob("stand-in/*"))
+
+        self.deliver(100)
+        node = max(self.spare, key=held)
+        before = held(node)
+        small_disks.fill(node)
+        wait_until(lambda: held(node) < before, "room", seconds=4)

@@ -1,5 +1,6 @@
 """A rebuild gets past a disk that takes no writes, and a node that keeps returning."""
 
+import subprocess
 import time
 
 from harness import small_disks
@@ -23,7 +24,20 @@ class StuckRebuilds(Moves, ClusterCase):
 
     def test_another_target_is_chosen_if_the_first_cannot_start_its_copy(self):
         self.start_on_small_disks(5)
-        small_disks.run("mount", "-o", "remount,ro", self.strangers()[0].data)
+        target = self.strangers()[0]
+
+        def is_read_only():
+            try:
+                small_disks.run("mount", "-o", "remount,ro", target.data)
+                return True
+            except subprocess.CalledProcessError:
+                # A node that has stood in keeps that file open, and Linux then refuses.
+                target.kill()
+                target.start()
+                self.cluster.wait_healthy()
+                return False
+
+        wait_until(is_read_only, "a read-only disk")
         self.assert_rebuilds()
 
     def test_the_copy_that_stays_saves_the_placement_on_a_full_disk(self):

@@ -49,6 +49,7 @@ class Twins(ClusterCase):
         for node in self.cluster.nodes:
             os.truncate(node.data / "db0/log", 100)
             node.kill()
+            node.empty_stand_in()
         in_parallel(Node.start, self.cluster.nodes)
         self.cluster.wait_healthy()
         bodies = self.cluster.living().imap(USER).bodies()
@@ -86,7 +87,7 @@ class Twins(ClusterCase):
         # As in a later lap, no hole follows the older log's end.
         older = [log.read_bytes() + b"x" * 200_000 for log in logs]
         self.cluster.living().lmtp().deliver(USER, mail.message("the last", 60_000))
-        for step in (Node.pause, Node.kill):
+        for step in (Node.pause, Node.kill, Node.empty_stand_in):
             in_parallel(step, self.cluster.nodes)
         for log, content in zip(logs, older, strict=True):
             log.write_bytes(content)
@@ -133,7 +134,7 @@ class NoRoomForATwin(ClusterCase):
         nodes = self.cluster.nodes
         self.cluster.living().imap(USER).ok("APPEND INBOX (\\Deleted)", mail.message("unwanted"))
         self.cluster.checkpoint()
-        for step in (Node.pause, Node.kill):
+        for step in (Node.pause, Node.kill, Node.empty_stand_in):
             in_parallel(step, nodes)
         for node in nodes:
             (node.data / "db0/twin").unlink()
@@ -143,7 +144,7 @@ class NoRoomForATwin(ClusterCase):
         session = self.cluster.living().imap(USER)
         session.ok("SELECT INBOX")
         session.ok("EXPUNGE")
-        for step in (Node.pause, Node.kill):
+        for step in (Node.pause, Node.kill, Node.empty_stand_in):
             in_parallel(step, nodes)
         for node in nodes:
             os.truncate(node.data / "db0/log", 0)

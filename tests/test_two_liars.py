@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import time
 import unittest
 
@@ -53,12 +54,15 @@ class TwoLiars(ClusterCase):
         for node in self.liars:
             node.fault("start-cache-fault", **options)
 
+    def crash_liars(self):
+        """The caches' writes go with their processes. So do their files outside the fault injector."""
+        for step in ("pause", "kill", "forget_saved_commits"):
+            for node in self.liars:
+                getattr(node, step)()
+
     def crash(self):
-        """The caches' writes go with their processes, and the notes as if they had come too late."""
-        for node in self.liars:
-            node.pause()
-        for node in self.liars:
-            node.kill()
+        """The notes go too, as if they had come too late."""
+        self.crash_liars()
         for key in self.etcd.contents():
             if "/commits/" in key:
                 self.etcd.ask("del", key)
@@ -124,9 +128,7 @@ class TwoLiars(ClusterCase):
         self.lie()
         # A regular note may fall into one delivery, and a busy etcd is not waited for.
         wait_until(lambda: all(is_noted_before_its_reply() for _ in range(4)), "four notes in a row")
-        for step in ("pause", "kill"):
-            for node in self.liars:
-                getattr(node, step)()
+        self.crash_liars()
         in_parallel(lambda node: node.start(), self.cluster.nodes)
         self.assert_waits()
 
@@ -142,9 +144,7 @@ class TwoLiars(ClusterCase):
         self.etcd.kill()
         self.lie()
         self.deliver("precious")
-        for step in ("pause", "kill"):
-            for node in self.liars:
-                getattr(node, step)()
+        self.crash_liars()
         self.etcd.start()
         in_parallel(lambda node: node.start(), self.liars)
         self.assert_keeps_the_mail()
@@ -171,7 +171,71 @@ class TwoLiars(ClusterCase):
         self.lie()
         self.deliver("precious")
         self.crash_all()
+        for node in self.liars:
+            node.forget_saved_commits()
         self.etcd.start()
+        in_parallel(lambda node: node.start(), self.cluster.nodes)
+        self.assert_keeps_the_mail()
+
+    def forget_on_all_three(self, then=lambda: None):
+        self.etcd.kill()
+        for node in self.cluster.nodes:
+            node.fault("start-cache-fault")
+        self.deliver("precious")
+        then()
+        self.crash_all()
+        line = mail.message("precious", SIZE).split(b"\r\n")[30]
+        for node in self.cluster.nodes:
+            self.assertFalse([file for file in node.data.glob("db0/*") if line in file.read_bytes()])
+        self.etcd.start()
+        in_parallel(lambda node: node.start(), self.cluster.nodes)
+
+    def test_mail_is_kept_if_all_three_copies_forget_it_and_their_nodes_crash(self):
+        self.forget_on_all_three()
+        self.assert_keeps_the_mail()
+
+    def await_release(self):
+        self.active.admin("POST", "/v1/databases/0/checkpoint")
+        files = list(self.active.data.glob("stand-in/*"))
+        self.assertTrue(files)
+        wait_until(lambda: not any(it.stat().st_size for it in files), "the active's node to drop its log")
+
+    def test_the_database_waits_if_they_forget_the_checkpoint_after_it_too(self):
+        self.forget_on_all_three(self.await_release)
+        self.assert_waits()
+
+    def break_files(self, node, folder):
+        (node.data / folder).mkdir(exist_ok=True)
+        for name in ("db0-a", "db0-b"):
+            (node.data / folder / name).unlink(missing_ok=True)
+            (node.data / folder / name).symlink_to("absent/file")
+
+    def test_so_it_does_if_no_node_could_save_the_records(self):
+        self.await_release()
+        for node in self.cluster.nodes:
+            self.break_files(node, "stand-in")
+        self.forget_on_all_three()
+        self.assertIn("cannot use its files in stand-in/", self.active.logged())
+        self.assert_waits()
+
+    def test_another_node_keeps_the_mail_if_the_actives_can_save_nothing_outside_its_copy(self):
+        self.await_release()
+        for folder in ("stand-in", "commits"):
+            self.break_files(self.active, folder)
+        # A node asks every second whether it may drop the records.
+        self.forget_on_all_three(lambda: time.sleep(2.5))
+        self.assert_keeps_the_mail()
+
+    def test_mail_is_kept_if_the_actives_disk_dies_and_both_other_logs_are_destroyed(self):
+        # A passive hears with the next records that the other has caught up.
+        self.deliver("older")
+        self.cluster.checkpoint()
+        self.deliver("precious")
+        self.crash_all()
+        self.active.replace_disk()
+        for node in (self.acker, self.third):
+            os.truncate(node.data / "db0/log", 0)
+            node.forget_saved_commits()
         in_parallel(lambda node: node.start(), self.cluster.nodes)
         self.assert_keeps_the_mail()
 
@@ -183,6 +247,8 @@ class TwoLiars(ClusterCase):
         self.crash_all()
         for log, content in zip(logs, older, strict=True):
             log.write_bytes(content)
+        for node in self.cluster.nodes:
+            node.forget_saved_commits()
         self.etcd.start()
         in_parallel(lambda node: node.start(), self.cluster.nodes)
         self.assert_keeps_the_mail()
@@ -194,9 +260,7 @@ class TwoLiars(ClusterCase):
         self.etcd.kill()
         self.lie()
         self.deliver("precious")
-        for step in ("pause", "kill"):
-            for node in self.liars:
-                getattr(node, step)()
+        self.crash_liars()
         self.etcd.start()
         in_parallel(lambda node: node.start(), self.cluster.nodes)
         self.cluster.wait_healthy()

@@ -21,7 +21,7 @@ class Forced(AccountSteps, SetAsideCase):
 
     def setUp(self) -> None:
         super().setUp()
-        self.start(databases=1, users=NOTED_ORDERS + 2)
+        self.start_with_bystanders(users=NOTED_ORDERS + 2)
 
     def test_only_those_who_were_locked_out_wait_and_confirming_lets_none_of_them_in(self) -> None:
         made = self.cluster.living().admin("POST", f"/v1/users/{REVOKED}/app-passwords", {"name": "phone"})

@@ -1,5 +1,7 @@
 """A drained node runs on a bare mount point, and its disk has the last good image of a page."""
 
+import re
+
 from harness.case import ClusterCase
 from harness.cluster import CANDOR, Node
 from harness.disk import PAGE_BYTES, Pages, holding
@@ -168,7 +170,15 @@ class UnwatchedChange(Steps, SetAsideCase):
 
     def assert_needs_consent(self, node: Node) -> None:
         assert_is_refused_for_another_folder(self, node.id)
-        self.succeed("node remove", node.id, "--abandon-unsearched-disks")
+
+        def is_removed() -> bool:
+            removal = self.cluster.command("node remove", node.id, "--abandon-unsearched-disks", seconds=120)
+            # A wiped etcd has the database's first record, until its active puts the right one back.
+            if not re.search("has copies of|has not been online since", removal.stderr):
+                self.assertEqual(removal.returncode, 0, removal.stderr)
+            return removal.returncode == 0
+
+        wait_until(is_removed, self.cluster.summary, pause=0.2)
 
     def test_the_removal_is_refused_after_a_wipe_of_etcd(self) -> None:
         self.start(nodes=4, databases=1, users=1)

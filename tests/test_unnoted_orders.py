@@ -21,7 +21,7 @@ class Forced(AccountSteps, SetAsideCase):
 
     def setUp(self) -> None:
         super().setUp()
-        self.start(databases=1, users=2)
+        self.start_with_bystanders(users=2)
 
     def suspend(self) -> None:
         self.order("user suspend", LOCKED_OUT)
@@ -217,6 +217,18 @@ class Restored(AccountSteps, ArchiveCase):
         self.lose_the_cluster_after_an_order_in_an_outage()
         self.cluster = self.restore("new")
         self.assertNotEqual(self.login_result(LOCKED_OUT), "OK")
+
+    def test_a_former_name_is_freed_only_once_the_archive_has_its_rename(self) -> None:
+        self.start(databases=1, users=2)
+        former = "former@example.test"
+        self.order("user rename", BYSTANDER, former)
+        self.flush()
+        self.archive.cut_off()
+        self.order("user rename", former, BYSTANDER)
+        self.assertIn("the archive lacks the rename", self.refusal("alias delete", former))
+        self.assertIn("is an alias of", self.refusal("user add", former, "--password", NEW_PASSWORD))
+        self.archive.reconnect()
+        wait_until(lambda: self.cluster.command("alias delete", former).returncode == 0, "its deletion")
 
     def test_logins_wait_in_a_fleet_whose_archive_may_lack_an_order(self) -> None:
         self.lose_the_cluster_after_an_order_in_an_outage()

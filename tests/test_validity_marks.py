@@ -73,6 +73,7 @@ class Forced(Steps, Migrations):
         cluster.wait_healthy()
         for node in cluster.nodes:
             node.kill()
+            node.empty_stand_in()
         for node in cluster.nodes:
             shutil.rmtree(node.data / "db0")
         for node in others:

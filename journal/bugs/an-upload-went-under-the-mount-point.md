@@ -23,10 +23,19 @@ The folder must have a label or description, this node's last marks, and the las
 
 **What remains.** A copy that has every byte of the archive is the archive, as far as any check can tell. The gap is found by the next flush or hourly round.
 
-**Still open: a node's first upload.** Both checks look for this node's own last writes. In one full run of three, the uploader stalled on the flapping mount, and the active took over.
-It had never uploaded, so it wrote a segment and its marks into the older copy. Another node noticed the gap a second later, and filled it.
-Two cures are untried: every node saves marks as it starts, or the first write demands the segment that it continues. The second must bear that segment being replaced meanwhile.
+**Third fix: a node's first write.** Both checks look for this node's own last writes. In one full run of three, the uploader stalled on the flapping mount, and the active took over.
+It had not yet written, so it put a segment and its marks into the older copy. Now a process looks at the folder as it starts, and keeps to that one until it has written.
+Another folder takes its place at once if it has later marks of any node, and otherwise after 10 s, since all nodes may have mounted the volume again.
+
+| option | why not |
+|---|---|
+| Every node saves marks as it starts | It tried that already. Those marks are a first write too, and can go astray |
+| The first write demands the segment that it continues | A copy that was made while the database was idle has it. The marks continue nothing |
+| Keep the first folder open, and write through it | It could not be unmounted while etcd is down, since no write comes then |
+
+A node can also start while the folder is unmounted, and so find the copy first. etcd's record of the log's end tells only of a copy that lacks over a minute of that database's log.
+So from level 6 an uploader first asks the other two nodes for their last marks, and refuses a folder that has neither. If all three start on the same copy, nobody can tell it from the archive.
 
 **Cost.** One small read and three looks for each write. Not timed.
 
-**Tests.** `a_write_that_goes_under_the_bare_mount_point_fails`, `no_write_goes_to_an_older_copy_under_the_mount_point`, and `test_archive_mounts`, in which release 0.4.0 writes to the older copy.
+**Tests.** `a_write_that_goes_under_the_bare_mount_point_fails`, `no_write_goes_to_an_older_copy_under_the_mount_point`, `nor_does_the_first_write_of_a_node`, and `test_archive_mounts`, in which release 0.4.0 writes to the older copy.

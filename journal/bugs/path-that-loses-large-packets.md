@@ -9,4 +9,4 @@ and never failed over, although the other two copies could reach each other and 
 silent after a second, and came up again 3 ms later. Each time the passives took the active back.
 
 **Fix.** A new connection must carry 32 KiB each way before it counts (`cluster/src/links/trial.rs`).
-Such a path is then a plain partition.
+Such a path is then a plain partition. That is now done [only after a link has died](../a-starts-traffic.md).

@@ -126,6 +126,26 @@ groups:
           summary: "The archive lacks recent mail, or has a problem"
           runbook: docs/operating/runbooks.md#candorarchivebehind
 
+      - alert: CandorColdMailLost
+        expr: max by (job) (candor_cold_lost_messages) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No holder can supply some cold mail"
+          runbook: docs/operating/runbooks.md#candorcoldmaillost
+
+      - alert: CandorColdMailAtRisk
+        expr: |
+          count by (job) (
+            candor_cold_holder_failing == 1 or candor_cold_stalled == 1
+            or (candor_cold_messages > 0 and candor_cold_checked_timestamp_seconds == 0)
+          )
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Cold mail may have only one holder, or cooling waits"
+          runbook: docs/operating/runbooks.md#candorcoldmailatrisk
+
       - alert: CandorCertificateExpiring
         expr: candor_certificate_expiry_timestamp_seconds - time() < 21 * 86400
         for: 1m

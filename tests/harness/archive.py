@@ -20,26 +20,27 @@ S3_SERVER = Path(__file__).parents[2] / "target/tools/bin/s3s-fs"
 
 
 class Folder:
-    def __init__(self, case):
-        self.path = case.folder / "archive"
+    def __init__(self, case, name="archive"):
+        self.path = case.folder / name
         self.url = f"file://{self.path}"
 
     def objects(self, word=""):
         return sorted(path for path in self.path.rglob("*") if path.is_file() and word in str(path))
 
     def cut_off(self):
-        self.path.rename(self.path.with_name("archive-away"))
+        self.path.rename(self.path.with_name(f"{self.path.name}-away"))
 
     def reconnect(self):
-        self.path.with_name("archive-away").rename(self.path)
+        self.path.with_name(f"{self.path.name}-away").rename(self.path)
 
 
 class S3(Folder):
     """A real server in its own process. Cut off, it hangs."""
 
-    def __init__(self, case):
-        root = case.folder / "archive"
-        self.path, self.url, self.port = root / "mail/cluster-1", "s3://mail/cluster-1", claim_ports(1)
+    def __init__(self, case, name="archive"):
+        root = case.folder / name
+        prefix, variable_prefix = ("cluster-1", "") if name == "archive" else (name, f"CANDOR_{name.upper()}_")
+        self.path, self.url, self.port = root / "mail" / prefix, f"s3://mail/{prefix}", claim_ports(1)
         (root / "mail").mkdir(parents=True)
         assert S3_SERVER.exists(), "run scripts/install-s3-server"
         command = [S3_SERVER, "--host", "127.0.0.1", "--port", str(self.port), root]
@@ -49,8 +50,8 @@ class S3(Folder):
         case.addCleanup(self.process.wait)
         case.addCleanup(self.process.kill)
         variables = {"AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test-secret"}
-        endpoint = f"http://127.0.0.1:{self.port}"
-        case.enterContext(mock.patch.dict(os.environ, variables, AWS_ENDPOINT=endpoint))
+        variables["AWS_ENDPOINT"] = f"http://127.0.0.1:{self.port}"
+        case.enterContext(mock.patch.dict(os.environ, {variable_prefix + key: it for key, it in variables.items()}))
         wait_until(self.listens, "the S3 server")
 
     def listens(self):

@@ -8,6 +8,7 @@ import unittest
 import warnings
 from collections import Counter
 from pathlib import Path
+from unittest import mock
 
 from . import checker, history, proofs, small_disks
 from .cluster import Cluster
@@ -27,6 +28,9 @@ class ClusterCase(unittest.TestCase):
         # Connections end with the cluster.
         warnings.simplefilter("ignore", ResourceWarning)
         self.folder = Path(os.environ.get("CANDOR_TEST_DIR") or tempfile.mkdtemp(prefix="candor-"))
+        memory = tempfile.TemporaryDirectory(prefix="candor-", dir="/dev/shm", ignore_cleanup_errors=True)
+        self.runtime_folder = Path(self.enterContext(memory))
+        self.enterContext(mock.patch.dict(os.environ, RUNTIME_DIRECTORY=str(self.runtime_folder)))
         proofs.forget_all()
         self.addCleanup(proofs.assert_all_struck)
         self.addCleanup(self.keep_only_logs)
@@ -35,6 +39,11 @@ class ClusterCase(unittest.TestCase):
         for pattern in ("cluster/node*/data", "drill/*/node*/data", "old-disk", "etcd", "etcd-host?"):
             for path in self.folder.glob(pattern):
                 shutil.rmtree(path, ignore_errors=True)
+
+    def reboot_hosts(self):
+        """Takes away what the stopped nodes keep until their hosts boot."""
+        for path in self.runtime_folder.iterdir():
+            path.unlink()
 
     def new_cluster(self, **options):
         if self.uses_etcd:

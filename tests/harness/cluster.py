@@ -158,12 +158,13 @@ class Node:
         return target
 
     def empty_stand_in(self):
-        """Takes away the log that the stopped node may have saved for a passive that was late."""
+        """Takes away the log that the stopped node may have saved as an active, or for a passive that was late."""
         shutil.rmtree(self.data / "stand-in", ignore_errors=True)
 
     def forget_saved_commits(self):
         """Takes away the commit positions and the log that the stopped node has saved as a third party."""
         self.empty_stand_in()
+        shutil.rmtree(self.data / "commits", ignore_errors=True)
         for name in ("commits-a", "commits-b"):
             (self.data / name).unlink(missing_ok=True)
 

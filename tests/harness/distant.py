@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import socket
 import threading
 
 
@@ -22,6 +23,8 @@ class Distant:
             requests = asyncio.create_task(self.send_late(from_client, to_server))
             while data := await from_server.read(1 << 16):
                 to_client.write(data)
+                # Or a server without TCP_NODELAY, such as s3s-fs, holds the rest back for 40 ms.
+                to_server.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 1)
             requests.cancel()
 
     async def send_late(self, reader, writer):

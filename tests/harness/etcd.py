@@ -73,6 +73,21 @@ class Etcd:
     def ask(self, *arguments):
         return self.tool("etcdctl", f"--endpoints={self.url}", *PATIENCE, *arguments)
 
+    def standing(self):
+        """Its own id, and that of its leader."""
+        status = json.loads(self.ask("endpoint", "status", "--write-out=json"))[0]["Status"]
+        return status["header"]["member_id"], status.get("leader")
+
+    def take_lead(self, members):
+        def leads():
+            own, leader = self.standing()
+            for member in members:
+                if own != leader == member.standing()[0]:
+                    member.ask("move-leader", f"{own:x}")
+            return own == leader
+
+        wait_until(leads, f"{self.id} to lead")
+
     def contents(self):
         """Every key with its value, as text."""
         found = json.loads(self.ask("get", "--prefix", "", "--write-out=json")).get("kvs", [])

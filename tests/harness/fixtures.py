@@ -28,6 +28,7 @@ ARCHIVE_URL = f"file://{HOME}/archive"
 ARCHIVE_KEY = HOME / "archive.key"
 CLONE_NEWUTS = 0x04000000
 UNAVAILABLE = "unavailable"
+WITHDRAWN_ID, INDEXED_ID = "<bait@client.test>", "<cold@client.test>"
 
 
 def enter(folder: Path) -> None:
@@ -150,3 +151,15 @@ def names_and_holds(cluster: Cluster, users: list[str]) -> dict[str, Any]:
             state[user] = [repr(pop3.listing("UIDL"))]
             state[user] += [it.decode() for line in commands for it in session.ok(line).untagged]
     return state
+
+
+def hosting(cluster: Cluster) -> dict[str, Any]:
+    """The sites, the domain and its token, and what a search by Message-ID finds."""
+    node = cluster.living()
+    found = [cluster.command("message find --all --json", "--message-id", it) for it in (WITHDRAWN_ID, INDEXED_ID)]
+    return {
+        "sites": {it["name"]: it["nodes"] for it in node.status()["sites"]},
+        "domain": node.admin("GET", "/v1/domains/example.test"),
+        "tokens": [[it["name"], it["role"], it["domain"]] for it in node.admin("GET", "/v1/tokens")["tokens"]],
+        "found": [[json.loads(line) for line in it.stdout.splitlines()] for it in found],
+    }

@@ -1,4 +1,4 @@
-"""What the tests of racks, drains and added nodes share."""
+"""What the tests of racks, sites, drains and added nodes share."""
 
 import json
 from collections import Counter
@@ -9,6 +9,18 @@ from .system import wait_until
 class Fleet:
     def racks(self):
         return {node["id"]: node["rack"] for node in self.cluster.living().status()["nodes"]}
+
+    def sites(self):
+        return {site["name"]: site for site in self.cluster.living().status()["sites"]}
+
+    def survived(self):
+        """The sites whose loss would be survived."""
+        return {name for name, site in self.sites().items() if site["loss_is_survived"]}
+
+    def sites_used(self):
+        """The fewest sites that any database has copies in."""
+        site_of = {node["id"]: node["site"] for node in self.cluster.living().status()["nodes"]}
+        return min(len({site_of[node] for node in copies}) for copies in self.placement())
 
     def placement(self):
         databases = self.cluster.databases().values()

@@ -2,9 +2,11 @@
 
 import contextlib
 import itertools
+import json
 import random
 import re
 import time
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -13,6 +15,7 @@ from . import mail
 from .accounts import AccountSteps
 from .archive import moment
 from .clock import Clock
+from .cluster import candor
 from .lmtp import LmtpError
 from .pop3 import Pop3
 from .retention import kept_mail
@@ -25,10 +28,9 @@ MAX_DATABASES = 4
 EXTRA_CLOCK_SPEED = 2
 SOURCE_VALIDITY = 1_600_000_000
 SCRIPT = 'require ["fileinto", "mailbox"]; if header :contains "subject" "filed" { fileinto :create "Work"; }'
-
-
-def subject_of(message: bytes) -> str:
-    return re.findall(rb"Subject: (\S+)", message)[0].decode()
+# These are given with the domain's own token, after another domain's has tried them.
+DOMAINS_VERBS = {f"user {it}" for it in ("add", "rename", "delete", "passwd", "suspend", "resume", "sessions", "kick")}
+DOMAINS_VERBS |= {"user script off", "alias add", "alias delete"}
 
 
 @dataclass(eq=False)
@@ -38,10 +40,14 @@ class Account:
     password: str
     old_password: str = "never-set"
     is_suspended: bool = False
+    # By the operator's restore, which the domain's token cannot lift.
+    is_locked: bool = False
     is_held: bool = False
     # The folder of each subject, and a time before it came there.
     messages: dict[str, tuple[str, float]] = field(default_factory=dict)
     kept: set[str] = field(default_factory=set)
+    # The folder that each withdrawn subject has left.
+    withdrawn: dict[str, str] = field(default_factory=dict)
     # Until the final pass of its migration.
     source: Path | None = None
     # A time just before its deletion.
@@ -59,8 +65,13 @@ class Account:
 class Lives(AccountSteps):
     """Each step does nothing if no account or address suits it."""
 
+    message_bytes = 500
+
     def __init__(self, cluster: Any, folder: Path, seed: int) -> None:
         self.cluster, self.folder, self.dice = cluster, folder, random.Random(seed)
+        # Incidents come between the other steps, and draw from their own dice.
+        self.incident_dice = random.Random(seed)
+        self.orders: dict[str, str] = {}
         # Also the aliases of deleted accounts.
         self.owners: dict[str, Account] = {}
         self.meanings: dict[tuple, str] = {}
@@ -71,6 +82,10 @@ class Lives(AccountSteps):
         cluster.nodes[0].entry["command"][:0] = self.clock.prefix
         self.restart()
         self.set_expiry(TRASH_SECONDS)
+        self.own_token, self.rivals_token = map(self.token_for, ("example.test", "rival.test"))
+
+    def token_for(self, domain: str) -> str:
+        return self.order("token add", domain, "--role", "admin", "--domain", domain).strip()
 
     def run(self, rounds: int) -> None:
         """A round has every step at least once, so that a short run meets them all."""
@@ -84,11 +99,76 @@ class Lives(AccountSteps):
                 print(step.__name__, flush=True)
                 with contextlib.suppress(NothingSuits):
                     step()
+                    self.meet_incident()
                     self.check()
+        for account in self.accounts():
+            for subject in list(account.withdrawn):
+                self.reinstate(account, subject)
+        self.check()
+
+    def go_back(self, restore: Callable[[str], Any]) -> None:
+        """The whole cluster is restored to just before a withdrawal and a `user script off`. Neither may be undone."""
+        while len(users := [it for it in self.accounts() if not it.is_suspended and not it.source]) < 2:
+            self.make_room_for_user()
+        reader, stolen = self.dice.sample(users, 2)
+        self.deliver_to(reader.name, "INBOX")
+        subject = next(reversed(reader.messages))
+        sieve = ManageSieve(self.cluster.living())
+        sieve.ok(f'AUTHENTICATE "PLAIN" "{plain(stolen.name, stolen.password)}"')
+        sieve.install("discard;")
+        time.sleep(max(0, self.clock_overtaken_at - time.monotonic()))
+        at = moment()
+        self.withdraw(reader, subject)
+        self.order("user script off", stolen.name)
+        self.cluster.living().admin("POST", "/v1/archive/flush")
+        limits = self.cluster.living().admin("GET", "/v1/domains/example.test")["limits"]
+        self.cluster = restore(at)
+        assert self.cluster.living().admin("GET", "/v1/domains/example.test")["limits"] == limits
+        for account in (reader, stolen):
+            assert self.login_result(account.name, account.password) == "UNAVAILABLE", account.name
+        self.order("database confirm-accounts", "--all")
+        stolen.is_suspended = True
+        self.deliver_to(stolen.name, "INBOX")
+        self.check()
+        self.cluster.living().admin("POST", f"/v1/users/{stolen.name}/resume")
+        stolen.is_suspended = False
+        self.reinstate(reader, subject)
+        self.check()
+
+    def make_room_for_user(self) -> None:
+        if suspended := next((it for it in self.accounts() if it.is_suspended), None):
+            self.resume(suspended)
+            suspended.is_suspended = False
+        elif any(it.source for it in self.accounts()):
+            self.finish_migration()
+        else:
+            self.add_past_aliases()
+
+    def add_past_aliases(self) -> None:
+        if all(map(self.living_owner, ADDRESSES)):
+            self.delete_alias()
+        with contextlib.suppress(NothingSuits):
+            self.add()
 
     def order(self, verb: str, *arguments: Any) -> str:
         print("   ", verb, *arguments, flush=True)
-        return super().order(verb, *arguments)
+        if verb not in DOMAINS_VERBS:
+            return super().order(verb, *arguments)
+        command = (*verb.split(), *arguments, "--admin", self.cluster.living().entry["admin"], "--token")
+        assert "only the accounts of rival.test" in candor(*command, self.rivals_token).stderr
+        done = candor(*command, self.own_token)
+        assert done.returncode == 0, done.stderr
+        return done.stdout
+
+    def message(self, subject: str) -> bytes:
+        return f"Message-ID: <{subject}@client.test>\r\n".encode() + mail.message(subject, self.message_bytes)
+
+    def send(self, address: str, subject: str) -> None:
+        with contextlib.closing(self.cluster.living().lmtp()) as session:
+            session.deliver(address, self.message(subject))
+
+    def subject_of(self, message: bytes) -> str:
+        return re.findall(rb"Subject: (\S+)", message)[0].decode()
 
     def pick(self, choices: Any) -> Any:
         if not (choices := list(choices)):
@@ -149,7 +229,7 @@ class Lives(AccountSteps):
             if not uids.exists():
                 for part in ("cur", "new", "tmp"):
                     (path / part).mkdir(parents=True)
-            (path / f"cur/{subject}:2,").write_bytes(mail.message(subject))
+            (path / f"cur/{subject}:2,").write_bytes(self.message(subject))
             files = sorted((it.name.split(":")[0] for it in path.glob("cur/*")), key=lambda it: (len(it), it))
             lines = [f"3 V{SOURCE_VALIDITY + (name == 'Trash')} N{len(files) + 1}"]
             uids.write_text("\n".join(lines + [f"{uid} :{it}" for uid, it in enumerate(files, 1)]) + "\n")
@@ -200,8 +280,39 @@ class Lives(AccountSteps):
 
     def toggle_suspension(self) -> None:
         account = self.pick([it for it in self.accounts() if it.is_suspended] or self.accounts())
-        self.order("user resume" if account.is_suspended else "user suspend", account.name)
+        if account.is_suspended:
+            self.resume(account)
+        elif account.source:
+            self.order("user suspend", account.name)
+        else:
+            self.suspend_stolen(account)
         account.is_suspended ^= True
+
+    def resume(self, account: Account) -> None:
+        if account.is_locked:
+            path = f"/v1/users/{account.name}/resume"
+            _, answer = self.cluster.living().http("POST", path, f"Bearer {self.own_token}")
+            assert b"the operator has suspended" in answer, answer
+            self.cluster.living().admin("POST", path)
+        else:
+            self.order("user resume", account.name)
+        account.is_locked = False
+
+    def suspend_stolen(self, account: Account) -> None:
+        """An intruder is still connected, and has left a script that would destroy new mail."""
+        sieve = ManageSieve(self.cluster.living())
+        for command, script in [
+            (f'AUTHENTICATE "PLAIN" "{plain(account.name, account.password)}"', None),
+            ('PUTSCRIPT "stolen"', "discard;"),
+            ('SETACTIVE "stolen"', None),
+        ]:
+            sieve.ok(command, script)
+        self.order("user suspend", account.name)
+        assert " sieve " in self.order("user sessions", account.name)
+        self.order("user kick", account.name)
+        assert sieve.response().startswith("BYE")
+        self.deliver_to(account.name, "INBOX")
+        self.order("user script off", account.name)
 
     def toggle_hold(self) -> None:
         account = self.pick([it for it in self.accounts() if it.is_held] or self.accounts())
@@ -216,7 +327,7 @@ class Lives(AccountSteps):
 
     def check_even_if_suspended(self, account: Account) -> None:
         if account.is_suspended:
-            self.order("user resume", account.name)
+            self.resume(account)
         self.check_mail(account)
         if account.is_suspended:
             self.order("user suspend", account.name)
@@ -252,7 +363,7 @@ class Lives(AccountSteps):
         account.deleted_at, self.owners[account.first_address] = None, account
         if has_had_other_owner:
             self.order("user passwd", account.name, "--password", account.password)
-            account.is_suspended = True
+            account.is_suspended = account.is_locked = True
 
     def grow(self) -> None:
         self.order("database grow", "--to", self.pick(range(len(self.cluster.databases()) + 1, MAX_DATABASES + 1)))
@@ -293,13 +404,13 @@ class Lives(AccountSteps):
             uid, body = max(session.bodies().items())
             for command in ("SELECT INBOX", rf"UID STORE {uid} +FLAGS (\Deleted)", "CLOSE"):
                 session.ok(command)
-        account.lose(subject_of(body))
+        account.lose(self.subject_of(body))
 
     def pop(self) -> None:
         account = self.user()
         self.deliver_to(account.name, "INBOX")
         with self.pop3(account) as session:
-            account.lose(subject_of(session.read("RETR 1")))
+            account.lose(self.subject_of(session.read("RETR 1")))
             session.ok("DELE 1")
             session.ok("QUIT")
 
@@ -320,7 +431,7 @@ class Lives(AccountSteps):
         self.set_expiry(None)
         with self.imap(account) as session:
             session.ok("RENAME Trash Parked")
-            left = set(map(subject_of, session.bodies("Parked").values()))
+            left = set(map(self.subject_of, session.bodies("Parked").values()))
             self.account_for_expiry(account, left | {it for it, at in account.messages.items() if at[0] != "Trash"})
             time.sleep(TRASH_SECONDS + 1)
             account.move("Trash", "Trash")
@@ -341,6 +452,35 @@ class Lives(AccountSteps):
         self.clock_overtaken_at = time.monotonic() + lead
         self.check_mail(account)
 
+    def meet_incident(self) -> None:
+        """Finds, withdraws or reinstates a message, or tries a limit. Mail in Trash may go, so it is left alone."""
+        dice, accounts = self.incident_dice, [it for it in self.accounts() if not it.source]
+        shown = [(it, name) for it in accounts for name, place in it.messages.items() if place[0] != "Trash"]
+        withdrawn = [(it, name) for it in accounts for name in it.withdrawn]
+        action = dice.choice(["withdraw", "withdraw", "reinstate", "index", "find", "find", "limit", "none"])
+        if action == "index":
+            self.order("message index")
+        elif action == "limit":
+            self.meet_limit()
+        elif action == "reinstate" and withdrawn:
+            self.reinstate(*dice.choice(withdrawn))
+        elif action in ("find", "withdraw") and shown:
+            account, subject = dice.choice(shown)
+            sought = ("--message-id", f"{subject}@client.test", "--json")
+            [copy] = map(json.loads, self.order("message find", *sought).splitlines())
+            assert (copy["address"], copy["folder"]) == (account.name, account.messages[subject][0]), copy
+            if action == "withdraw":
+                self.withdraw(account, subject)
+
+    def withdraw(self, account: Account, subject: str) -> None:
+        done = self.order("message withdraw", "--message-id", f"{subject}@client.test", "--json")
+        self.orders[subject] = json.loads(done)["order"]
+        account.withdrawn[subject] = account.messages.pop(subject)[0]
+
+    def reinstate(self, account: Account, subject: str) -> None:
+        assert json.loads(self.order("message reinstate", self.orders[subject], "--json"))["messages"] == 1
+        account.messages[subject] = (account.withdrawn.pop(subject), time.monotonic())
+
     def account_for_expiry(self, account: Account, present: Any) -> None:
         for subject in set(account.messages) - set(present):
             folder, since = account.messages[subject]
@@ -357,9 +497,26 @@ class Lives(AccountSteps):
             if not account.is_suspended:
                 self.check_mail(account)
             if account.kept:
-                kept = {subject_of(it) for _, it in kept_mail(self.cluster, self.folder, account.name)}
+                kept = {self.subject_of(it) for _, it in kept_mail(self.cluster, self.folder, account.name)}
                 assert account.kept <= kept, f"the hold of {account.name} has lost {account.kept - kept}"
         self.check_refused_logins()
+        self.check_domain()
+
+    def check_domain(self) -> None:
+        node, names = self.cluster.living(), sorted(it.name for it in self.accounts())
+        for query, wanted in (("domain=example.test", names), ("contains=n@", [it for it in names if "n@" in it])):
+            assert sorted(node.admin("GET", f"/v1/users?details=false&{query}")["users"]) == wanted, query
+        totals = node.admin("GET", "/v1/domains/example.test")
+        suspended = sum(it.is_suspended for it in self.accounts())
+        assert (totals["accounts"], totals["suspended_accounts"]) == (len(names), suspended), totals
+        folders = [folder for it in self.accounts() for folder, _ in it.messages.values()]
+        assert len(folders) - folders.count("Trash") <= totals["messages"] <= len(folders), totals
+
+    def meet_limit(self) -> None:
+        limit = ("domain limit", "example.test", "--quotas", "none", "--accounts")
+        self.order(*limit, len(self.accounts()))
+        assert "may have" in self.refusal("user add", "one-more@example.test", "--password", "secret")
+        self.order(*limit, len(ADDRESSES))
 
     def check_mail(self, account: Account) -> None:
         found: dict[str, str] = {}
@@ -372,7 +529,7 @@ class Lives(AccountSteps):
                 # Mail may expire in the middle of this.
                 for it in session.run("UID FETCH 1:* BODY.PEEK[]").fetched():
                     if b"Subject" in (body if isinstance(body := it.get("BODY[]"), bytes) else b""):
-                        subject = subject_of(body)
+                        subject = self.subject_of(body)
                         is_expected = account.messages.get(subject, [None])[0] == folder and subject not in found
                         assert is_expected, f"{account.name} should not have {subject} in {folder}"
                         found[subject] = folder
@@ -396,3 +553,25 @@ class Lives(AccountSteps):
 
 class NothingSuits(Exception):
     pass
+
+
+class ColdLives(Lives):
+    """All mail is large, and is cold before the next step. Each look compares its bytes."""
+
+    message_bytes = 120_000
+
+    def send(self, address: str, subject: str) -> None:
+        super().send(address, subject)
+        self.cool()
+
+    def cool(self) -> None:
+        self.cluster.living().admin("POST", "/v1/cold/pass")
+
+    def check(self) -> None:
+        self.cool()
+        super().check()
+
+    def subject_of(self, message: bytes) -> str:
+        subject = super().subject_of(message)
+        assert mail.without_trace(message) == self.message(subject), f"{subject} has other bytes"
+        return subject

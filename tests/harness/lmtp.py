@@ -52,14 +52,19 @@ class Lmtp:
         return self.reply()[0]
 
     def begin(self, user):
-        self.send(f"MAIL FROM:<sender@client.test>\r\nRCPT TO:<{user}>\r\nDATA\r\n".encode())
-        for code in (250, 250, 354):
+        """It waits for the reply to RCPT, so the recipient has been looked up when it returns."""
+        self.send(f"MAIL FROM:<sender@client.test>\r\nRCPT TO:<{user}>\r\n".encode())
+        for code in (250, 250):
             self.expect(code)
+        self.send(b"DATA\r\n")
+        self.expect(354)
 
     def finish(self, message):
         self.send(stuffed(message))
         self.expect(250)
 
     def deliver(self, user, message):
-        self.begin(user)
+        self.send(f"MAIL FROM:<sender@client.test>\r\nRCPT TO:<{user}>\r\nDATA\r\n".encode())
+        for code in (250, 250, 354):
+            self.expect(code)
         self.finish(message)

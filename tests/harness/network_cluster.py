@@ -32,6 +32,10 @@ DEFAULTS = {
     "faulty_disks": False,
     "clocks": False,
     "etcd_members": 1,
+    # Neighbouring nodes share one. Member i of etcd is in site i, which may have no nodes.
+    "sites": 0,
+    "init_options": (),
+    "etcd_options": (),
 }
 
 
@@ -49,9 +53,16 @@ class NetworkCluster(Cluster):
         ]
         self.etcd = self.etcd_members[0]
         urls = ",".join(member.url for member in self.etcd_members)
+        sites = [f"site{index * self.options['sites'] // len(hosts) + 1}" for index in range(len(hosts))]
+        for number, member in enumerate(self.etcd_members, start=1):
+            member.site = f"site{number}"
+        places = [host.address for host in hosts]
+        if self.options["sites"]:
+            places = [f"{place}@{site}" for place, site in zip(places, sites, strict=True)]
+            places += ["--etcd-sites", ",".join(member.site for member in self.etcd_members)]
         result = candor(
-            *("init", "--allow-unconfirmed-reads"),
-            *(host.address for host in hosts),
+            *("init", "--allow-unconfirmed-reads", *self.options["init_options"]),
+            *places,
             *("--etcd", urls, "--databases", self.options["databases"], "--out", self.dir),
             # The nodes speak TLS to each other. The tests' own clients do not.
             *("--allow-cleartext-passwords", "--allow-cleartext-admin", "--allow-cleartext-etcd"),
@@ -59,6 +70,8 @@ class NetworkCluster(Cluster):
         )
         assert result.returncode == 0, result.stderr
         self.nodes = [self.new_node(id, host) for id, host in enumerate(hosts, start=1)]
+        for node, site in zip(self.nodes, sites, strict=True):
+            node.site = site
         self.has_users = False
 
     def new_node(self, id, host):
@@ -85,7 +98,7 @@ class NetworkCluster(Cluster):
     def start(self):
         for member in self.etcd_members:
             if not member.process or member.process.poll() is not None:
-                member.launch()
+                member.launch(*self.options["etcd_options"])
         wait_until(lambda: all(member.answers() for member in self.etcd_members), "etcd to start")
         for node in self.nodes:
             node.start()

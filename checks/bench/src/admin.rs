@@ -119,6 +119,11 @@ impl Admin {
             .parse()?)
     }
 
+    pub async fn is_ready(&self) -> anyhow::Result<bool> {
+        let request = self.client.get(format!("{}/readyz", self.url));
+        Ok(request.send().await?.status().is_success())
+    }
+
     pub async fn ledger(&self) -> anyhow::Result<Ledger> {
         self.call(Method::GET, "faults", None).await
     }

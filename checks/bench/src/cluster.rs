@@ -11,6 +11,7 @@ use futures_util::future::try_join_all;
 use rustix::process::{
     Pid, Resource, Signal, getrlimit, kill_process, kill_process_group, setrlimit,
 };
+use rustix::thread::{CpuSet, sched_setaffinity};
 use serde::Deserialize;
 use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -50,7 +51,7 @@ pub struct Node {
     #[serde(default)]
     pub data_dir: PathBuf,
     #[serde(default)]
-    pid: i32,
+    pub pid: i32,
     #[serde(default)]
     config: PathBuf,
     #[serde(default)]
@@ -88,6 +89,24 @@ impl Node {
         )?)
     }
 
+    /// After it has ended. It runs until the result is dropped.
+    pub fn start_again(&self) -> anyhow::Result<Child> {
+        Ok(self.launcher()?.kill_on_drop(true).spawn()?)
+    }
+
+    fn launcher(&self) -> anyhow::Result<Command> {
+        let (program, arguments) = self.command.split_first().context("no command")?;
+        let mut command = Command::new(program);
+        (command.args(arguments).stdout(Stdio::null()))
+            .stderr(std::fs::File::options().append(true).open(&self.log)?);
+        Ok(command)
+    }
+
+    /// All its threads, and so those that they start.
+    pub fn confine_to(&self, cores: &CpuSet) -> anyhow::Result<()> {
+        confine_process(self.pid, cores)
+    }
+
     pub fn resident_bytes(&self) -> anyhow::Result<u64> {
         let status = std::fs::read_to_string(format!("/proc/{}/status", self.pid))?;
         let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:"));
@@ -95,11 +114,29 @@ impl Node {
         Ok(kib.context("no VmRSS")?.parse::<u64>()? * 1024)
     }
 
+    /// From files, by plain system calls. With the fault injector on, that is all that it reads.
+    pub fn bytes_read(&self) -> anyhow::Result<u64> {
+        let counts = std::fs::read_to_string(format!("/proc/{}/io", self.pid))?;
+        let line = counts.lines().find_map(|line| line.strip_prefix("rchar:"));
+        Ok(line.context("no rchar")?.trim().parse()?)
+    }
+
     /// In the kernel too, and with the threads that have ended.
     pub fn cpu_time(&self) -> anyhow::Result<Duration> {
         let clock = nix::time::clock_getcpuclockid(nix::unistd::Pid::from_raw(self.pid))?;
         Ok(clock.now()?.into())
     }
+}
+
+pub fn confine_process(process: i32, cores: &CpuSet) -> anyhow::Result<()> {
+    for thread in std::fs::read_dir(format!("/proc/{process}/task"))? {
+        let id = thread?.file_name().to_string_lossy().parse()?;
+        match sched_setaffinity(Pid::from_raw(id), cores) {
+            Ok(()) | Err(rustix::io::Errno::SRCH) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(())
 }
 
 /// Where a benchmark's cluster comes from.
@@ -132,6 +169,7 @@ impl Site {
 
 /// As many as the system allows. Servers that are started later inherit the limit.
 pub fn allow_many_connections() -> anyhow::Result<()> {
+    candor_process::make_room_for_open_files();
     let mut files = getrlimit(Resource::Nofile);
     files.current = files.maximum;
     setrlimit(Resource::Nofile, files).context("cannot allow enough connections")
@@ -282,6 +320,14 @@ impl Cluster {
         self.restart_nodes().await
     }
 
+    /// That node then knows from its start that it has these cores alone. The others restart too.
+    pub async fn restart_on(&mut self, id: u32, cores: &[usize]) -> anyhow::Result<()> {
+        let cores = Vec::from_iter(cores.iter().map(usize::to_string)).join(",");
+        let command = &mut self.nodes[id as usize - 1].command;
+        command.splice(..0, ["taskset".into(), "--cpu-list".into(), cores]);
+        self.restart_nodes().await
+    }
+
     async fn restart_nodes(&mut self) -> anyhow::Result<()> {
         let group = (self.group.as_mut()).context("only a cluster of our own can be restarted")?;
         let pid = |node: &Node| Pid::from_raw(node.pid).context("no process id");
@@ -296,10 +342,7 @@ impl Cluster {
                 }
             };
             timeout(CLUSTER_TIMEOUT, ended).await?;
-            let child = Command::new(&node.command[0])
-                .args(&node.command[1..])
-                .stdout(Stdio::null())
-                .stderr(std::fs::File::options().append(true).open(&node.log)?)
+            let child = (node.launcher()?)
                 .process_group(group.id.as_raw_nonzero().get())
                 .spawn()?;
             node.pid = child.id().context("no process id")?.cast_signed();

@@ -1,11 +1,13 @@
 //! Benchmarks from the outside. They know only LMTP, IMAP and the admin API, and check every answer.
 //!
 //! - [`load`] and [`mixes`] work against any mail server.
-//! - [`admin`], [`cluster`], [`folders`], [`idle`], [`logins`], [`pressure`], [`refill`], [`sick_server`] and [`storm`] are about Candor.
+//! - [`admin`], [`cliff`], [`cluster`], [`folders`], [`idle`], [`logins`], [`pressure`], [`refill`], [`sick_server`] and [`storm`] are about Candor.
 
 pub mod admin;
 pub mod bottleneck;
+pub mod cliff;
 pub mod cluster;
+pub mod cores;
 pub mod folders;
 pub mod idle;
 pub mod load;

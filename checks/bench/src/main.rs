@@ -2,9 +2,15 @@ use std::process::ExitCode;
 
 use anyhow::bail;
 use candor_bench::pressure::{neighbours, overload};
-use candor_bench::{folders, idle, logins, mixes, refill, scale, sick_server, spread, storm, wide};
+use candor_bench::{
+    cliff, cores, folders, idle, logins, mixes, refill, scale, sick_server, spread, storm, wide,
+};
 use clap::Parser;
 use tokio::signal::unix::{SignalKind, signal};
+
+/// The C library's took an eighth of the driver's time.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Benchmarks of real mail servers
 #[derive(Parser)]
@@ -34,8 +40,14 @@ enum Command {
     Logins(logins::Options),
     /// Time modest users while one account of their database takes all that it can get
     Neighbours(neighbours::Options),
+    /// What one node makes of its cores, and what an operation costs the kernel
+    #[command(subcommand)]
+    Cores(cores::Question),
     /// Offer several times the work that a cluster can do, and count the good answers
     Overload(overload::Options),
+    /// A hard day beside its control: a fault or a load that should cost other users little
+    #[command(subcommand)]
+    Cliff(cliff::Cliff),
 }
 
 #[tokio::main(worker_threads = 8)]
@@ -54,7 +66,9 @@ async fn main() -> anyhow::Result<ExitCode> {
             Command::Idle(options) => idle::run(options).await,
             Command::Logins(options) => logins::run(options).await,
             Command::Neighbours(options) => neighbours::run(options).await,
+            Command::Cores(question) => cores::run(question).await,
             Command::Overload(options) => overload::run(options).await,
+            Command::Cliff(cliff) => cliff::run(cliff).await,
         }
     };
     // Dropping a benchmark ends its cluster.

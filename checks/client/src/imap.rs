@@ -12,6 +12,18 @@ pub struct Imap {
     exists: u32,
 }
 
+/// The server has answered a command with `NO`. Unlike other errors, that leaves the session usable.
+#[derive(Debug)]
+pub struct Refused(String);
+
+impl std::fmt::Display for Refused {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "IMAP answered: {}", self.0)
+    }
+}
+
+impl std::error::Error for Refused {}
+
 /// One untagged response.
 #[derive(Debug, Default)]
 pub struct Response {
@@ -123,6 +135,7 @@ impl Imap {
         loop {
             let mut text = self.connection.line().await?;
             if let Some(outcome) = text.strip_prefix("b ") {
+                ensure!(!outcome.starts_with("NO"), Refused(outcome.into()));
                 ensure!(outcome.starts_with("OK"), "IMAP answered: {outcome}");
                 return Ok(responses);
             }

@@ -268,6 +268,10 @@ pub fn every_request() -> Vec<Request> {
         })),
         Change::EditAccess(AccessEdit::Suspend),
         Change::EditAccess(AccessEdit::Resume),
+        Change::EditAccess(AccessEdit::Kick),
+        Change::EditAccess(AccessEdit::StopOutbox),
+        Change::EditAccess(AccessEdit::SuspendForDomain),
+        Change::EditAccess(AccessEdit::ResumeForDomain),
         Change::SetQuota {
             bytes: Some(1 << 30),
         },

@@ -4,7 +4,8 @@
 //! product's own functions (`product`). The exchanges around them are restated, function by
 //! function, from `candor-replica`. There is no clock: any timeout may strike at any moment.
 //! [`kept_log`], [`lost_maps`], [`moved_copy`] and [`hostile_bodies`] are small models of storage,
-//! and [`vouching`] and [`deposed_active`] are of a coordinator that goes back unseen. [`three_disks`] is of the commit rule.
+//! and [`vouching`] and [`deposed_active`] are of a coordinator that goes back unseen. [`three_disks`] and [`two_epochs`] are of the commit rule,
+//! and [`lone_copy`] is of the loss of one of two sites.
 //! `journal/model.md` lists what is assumed, and the results.
 
 mod ackers;
@@ -22,6 +23,7 @@ pub mod hostile_bodies;
 mod identity;
 pub mod kept_log;
 mod log;
+pub mod lone_copy;
 mod lost_frames;
 pub mod lost_maps;
 pub mod moved_copy;
@@ -42,6 +44,7 @@ mod steps;
 pub mod stopping;
 pub mod third_parties;
 pub mod three_disks;
+pub mod two_epochs;
 pub mod vouching;
 pub mod witnessed_reads;
 mod world;

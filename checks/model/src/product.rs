@@ -260,6 +260,7 @@ pub(crate) fn judge_with_votes(
         copies,
         stand_ins: &decisions::Holdings::new(),
         votes,
+        is_left_alone: false,
         force: None,
         fenced: None,
     };

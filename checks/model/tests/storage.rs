@@ -11,6 +11,7 @@ use candor_model::lost_maps::{self, A_START_FINDS_ALL, LostMaps};
 use candor_model::moved_copy::{self, ALL_IS_MENDED, MovedCopy, PAGE_OUTLIVES_THE_OLD_COPY};
 use candor_model::third_parties::{self, ThirdParties};
 use candor_model::three_disks::{self, ThreeDisks};
+use candor_model::two_epochs::{self, TwoEpochs};
 use candor_model::witnessed_reads::{self, NO_STALE_READ, WitnessedReads};
 use stateright::{Checker, HasDiscoveries, Model};
 
@@ -234,6 +235,9 @@ fn three_disk_models(mutation: Option<three_disks::Mutation>) -> [ThreeDisks; 3]
             swaps,
             moves_a_copy,
             restores_coordinator,
+            overflows: false,
+            sites: [0; 5],
+            node_with_files: None,
             mutation,
             verdicts: Default::default(),
         },
@@ -261,8 +265,108 @@ fn each_weaker_commit_rule_is_caught() {
         (NO_SILENT_LOSS, EvictWithoutTrace),
         (NO_SILENT_LOSS, SilentStandInIsSkipped),
         (NO_OPERATOR, OnlyNamedNodesAreAsked),
+        (NO_OPERATOR, EvictBesideRoom),
     ] {
         let [model, ..] = three_disk_models(Some(mutation));
         assert_breaks(promise, model);
     }
+}
+
+#[test]
+fn an_unnamed_node_counts_once_a_named_one_has_the_position() {
+    let model = |mutation| {
+        let [model, ..] = three_disk_models(mutation);
+        ThreeDisks {
+            records: 1,
+            swaps: 1,
+            overflows: true,
+            ..model
+        }
+    };
+    assert_holds(model(None));
+    let mutation = three_disks::Mutation::OverflowWithoutPosition;
+    assert_breaks(three_disks::NO_SILENT_LOSS, model(Some(mutation)));
+}
+
+/// The active shares its site with an acker and a stand-in. The third copy may move within the other.
+fn two_site_models(mutation: Option<three_disks::Mutation>) -> [ThreeDisks; 2] {
+    let [swapping, moving, _] = three_disk_models(mutation);
+    let sites = [0, 0, 1, 0, 1];
+    [swapping, moving].map(|it| ThreeDisks { sites, ..it })
+}
+
+#[test]
+fn a_reply_in_two_sites_outlasts_the_loss_of_either() {
+    use three_disks::Mutation::*;
+    two_site_models(None).into_iter().for_each(assert_holds);
+    for mutation in [
+        OneSiteWillDo,
+        NoteStandsForSecondSite,
+        ReleaseOnTwoCopies,
+        StandInSkipsRecords,
+    ] {
+        let [model, _] = two_site_models(Some(mutation));
+        assert_breaks(three_disks::SITE_MAY_BE_LOST, model);
+    }
+}
+
+#[test]
+fn a_lone_copy_goes_on_with_all_mail_and_stops_the_old_active() {
+    use candor_model::lone_copy::{LoneCopy, Mutation::*, NO_SILENT_LOSS, NO_STALE_READ};
+    let model = |serves_alone, mutation| LoneCopy {
+        serves_alone,
+        records: 2,
+        swaps: if serves_alone { 1 } else { 3 },
+        mutation,
+    };
+    assert_holds(model(false, None));
+    assert_holds(model(true, None));
+    for (promise, serves_alone, mutation) in [
+        (NO_SILENT_LOSS, false, AnyProcessCounts),
+        (NO_STALE_READ, true, AnyProcessCounts),
+        (NO_SILENT_LOSS, false, ProposalIsIgnored),
+        (NO_SILENT_LOSS, false, SwapWithoutCommit),
+        (NO_STALE_READ, false, AnyAckerProvesRead),
+        (NO_SILENT_LOSS, false, RestartIsOverlooked),
+        (NO_SILENT_LOSS, true, OneStandInWillDo),
+    ] {
+        assert_breaks(promise, model(serves_alone, Some(mutation)));
+    }
+}
+
+#[test]
+fn a_file_outside_the_copies_outlasts_three_that_forget() {
+    use three_disks::Mutation::*;
+    use three_disks::{ACKER, ACTIVE, NO_SILENT_LOSS, POWER_CUT_IS_HARMLESS, THREE_COPIES_FORGET};
+    let model = |node, mutation| {
+        let [model, ..] = three_disk_models(mutation);
+        ThreeDisks {
+            // No swap takes the first acker off.
+            swaps: (node == ACTIVE).into(),
+            node_with_files: Some(node),
+            ..model
+        }
+    };
+    assert_holds(model(ACTIVE, None));
+    assert_holds(model(ACKER, None));
+    for (promise, node, mutation) in [
+        (THREE_COPIES_FORGET, ACTIVE, CopiesAreEnough),
+        (THREE_COPIES_FORGET, ACTIVE, ReleaseWithoutPosition),
+        (POWER_CUT_IS_HARMLESS, ACTIVE, OwnFilesHaveOnlyPosition),
+        (NO_SILENT_LOSS, ACKER, AckersFilesAreAThirdDisk),
+        (THREE_COPIES_FORGET, ACKER, AckersFilesAreNotHeard),
+    ] {
+        assert_breaks(promise, model(node, Some(mutation)));
+    }
+}
+
+#[test]
+fn the_commit_rule_holds_across_a_failover() {
+    let model = |mutation| TwoEpochs {
+        records: 1,
+        mutation,
+    };
+    assert_holds(model(None));
+    let mutation = two_epochs::Mutation::AdoptedTailIsNotSecured;
+    assert_breaks(two_epochs::NO_OPERATOR, model(Some(mutation)));
 }

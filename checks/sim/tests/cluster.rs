@@ -71,6 +71,12 @@ fn a_cluster_goes_quiet_once_its_old_log_is_zeroed_twice() {
     }
 }
 
+/// In this run a calendar leaps, so a start finds all of a large ring overdue.
+#[test]
+fn so_it_does_once_the_log_is_zeroed_that_a_clock_has_made_old() {
+    (SIMULATION.run(1_799_599_135_850)).unwrap_or_else(|failure| panic!("{failure}"));
+}
+
 /// Some seed must fail with a message that starts with `kind`, and pass when nothing is broken.
 fn assert_caught(sabotage: Sabotage, prepare: fn(&mut Cluster), kind: &str) {
     let run = |seed| {

@@ -114,3 +114,9 @@ fn two_whole_copies_wait_beside_two_empty_ones_after_a_restore_in_a_move() {
         cluster.finish();
     }
 }
+
+/// In this run a copy falls back on an earlier map, and finds a ring that is full to its last block.
+#[test]
+fn a_start_may_find_a_whole_lap_of_log() {
+    (MOVING.run(1_799_599_137_105)).unwrap_or_else(|failure| panic!("{failure}"));
+}

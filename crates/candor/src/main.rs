@@ -40,6 +40,7 @@ fn main() -> ExitCode {
             process::complain(format_args!("candor: {error:#}"));
             let is_damage = error.is::<cli::verify::DamageRemains>()
                 || error.is::<cli::archive::ArchiveDamaged>()
+                || error.is::<cli::cold::ColdMailLost>()
                 || error.is::<cli::restore::PartlyRestored>()
                 || error.is::<cli::migrate::PartlySalvaged>();
             match is_damage {

@@ -1,11 +1,12 @@
 //! Connections to the server, which are kept for the next operation, and patience with its refusals.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use anyhow::Context;
 use candor_client::imap::Imap;
 use candor_client::lmtp::Lmtp;
 use candor_client::{QuickAck, Stream};
@@ -13,10 +14,14 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::pki_types::ServerName;
+use tokio_util::sync::CancellationToken;
 
+use super::cuttable::Cuttable;
 use crate::cluster::{Cluster, PASSWORD};
 
-const RETRY_PAUSE: Duration = Duration::from_millis(20);
+const FIRST_PAUSE: Duration = Duration::from_millis(20);
+const MAX_REASONS: usize = 40;
+const MAX_REASON_CHARS: usize = 120;
 const REFUSALS_TO_SHOW: u64 = 3;
 
 /// One way into the server.
@@ -77,19 +82,43 @@ impl<T> Pool<T> {
     }
 }
 
+/// The last pause of one operation, before chance was added.
+#[derive(Default)]
+pub struct Pause(Duration);
+
+impl Pause {
+    /// It doubles. Chance takes up to half of it away, so that clients fall out of step.
+    fn next(&mut self, longest: Duration) -> Duration {
+        self.0 = (self.0 * 2).min(longest).max(FIRST_PAUSE);
+        let chance = f64::from(getrandom::u32().unwrap_or(0)) / f64::from(u32::MAX);
+        self.0.mul_f64(1.0 - chance / 2.0).max(FIRST_PAUSE)
+    }
+}
+
 pub struct Doors {
     all: Vec<Door>,
     /// For certificates that have a name, and not the address.
     names: HashMap<IpAddr, ServerName<'static>>,
     retries: AtomicU64,
+    reasons: Mutex<BTreeMap<String, u64>>,
+    longest_pause: Duration,
+    taken_out: Mutex<Vec<usize>>,
+    turns: AtomicU64,
+    /// For each door, what its present connections end with.
+    cuts: Vec<Mutex<CancellationToken>>,
 }
 
 impl Doors {
     pub fn new(all: Vec<Door>) -> Self {
         Self {
+            cuts: all.iter().map(|_| Mutex::default()).collect(),
             all,
             names: HashMap::new(),
             retries: AtomicU64::new(0),
+            reasons: Mutex::default(),
+            longest_pause: FIRST_PAUSE,
+            taken_out: Mutex::default(),
+            turns: AtomicU64::new(0),
         }
     }
 
@@ -100,6 +129,11 @@ impl Doors {
             }
         }
         Ok(())
+    }
+
+    /// Without this, clients pause as briefly before every try as before the second.
+    pub fn back_off_up_to(&mut self, longest_pause: Duration) {
+        self.longest_pause = longest_pause;
     }
 
     fn name_of(&self, server: SocketAddr) -> ServerName<'static> {
@@ -127,25 +161,70 @@ impl Doors {
         Ok(session)
     }
 
-    /// Takes the next door if that one is shut, as a load balancer would.
+    /// Takes the next open door if that one is shut, as a load balancer would.
     async fn connect(
         &self,
         door: usize,
         port: fn(&Door) -> SocketAddr,
-    ) -> anyhow::Result<(QuickAck, &Door)> {
-        let (usual, next) = (&self.all[door], &self.all[(door + 1) % self.all.len()]);
-        match QuickAck::connect(port(usual)).await {
-            Ok(stream) => Ok((stream, usual)),
-            Err(_) => Ok((QuickAck::connect(port(next)).await?, next)),
+    ) -> anyhow::Result<(Cuttable, &Door)> {
+        let open = async |door: usize| {
+            let (cut, door) = (self.cuts[door].lock().clone(), &self.all[door]);
+            let stream = cut.run_until_cancelled(QuickAck::connect(port(door))).await;
+            let stream = stream.context("the server is silent")??;
+            Ok((Cuttable::new(stream, &cut), door))
+        };
+        let mut door = self.balance(door);
+        for _ in 0..self.all.len() {
+            if let Ok(opened) = open(door).await {
+                return Ok(opened);
+            }
+            door = self.balance((door + 1) % self.all.len());
         }
+        open(door).await
+    }
+
+    /// Breaks the connections that it has now, and those that are being made.
+    pub fn cut(&self, door: usize) {
+        std::mem::take(&mut *self.cuts[door].lock()).cancel();
+    }
+
+    /// From now on, those doors' new connections are shared out among all the others.
+    pub fn take_out(&self, doors: Vec<usize>) {
+        *self.taken_out.lock() = doors;
+    }
+
+    fn balance(&self, door: usize) -> usize {
+        let taken_out = self.taken_out.lock();
+        if !taken_out.contains(&door) {
+            return door;
+        }
+        let others = Vec::from_iter((0..self.all.len()).filter(|it| !taken_out.contains(it)));
+        others[self.turns.fetch_add(1, Relaxed) as usize % others.len()]
     }
 
     /// A refusal or a broken connection is no wrong answer. Clients try again, and we count that.
-    pub async fn pause_after(&self, error: anyhow::Error) {
+    pub async fn pause_after(&self, error: anyhow::Error, pause: &mut Pause) {
         if self.retries.fetch_add(1, Relaxed) < REFUSALS_TO_SHOW {
             eprintln!("trying again: {error:#}");
         }
-        tokio::time::sleep(RETRY_PAUSE).await;
+        self.count_reason(&error);
+        tokio::time::sleep(pause.next(self.longest_pause)).await;
+    }
+
+    fn count_reason(&self, error: &anyhow::Error) {
+        // Numbers are those of nodes, databases and accounts.
+        let text = error.root_cause().to_string().replace(char::is_numeric, "");
+        let mut reason = String::from_iter(text.chars().take(MAX_REASON_CHARS));
+        let mut reasons = self.reasons.lock();
+        if reasons.len() >= MAX_REASONS && !reasons.contains_key(&reason) {
+            reason = "other reasons".into();
+        }
+        *reasons.entry(reason).or_default() += 1;
+    }
+
+    /// The retries since the last call, by what the server or the kernel said.
+    pub fn take_reasons(&self) -> BTreeMap<String, u64> {
+        std::mem::take(&mut self.reasons.lock())
     }
 
     pub fn retries(&self) -> u64 {

@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use candor_client::imap::Response;
 use candor_client::letter;
 
-use super::mailbox::{Mailbox, Moment, Shown, Uid};
+use super::mailbox::{Mailbox, Missing, Moment, Shown, Uid};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Items {
@@ -70,7 +70,9 @@ impl Items {
             .iter()
             .zip(are_answered)
             .find(|(_, is_answered)| !is_answered);
-        missing.map_or(Ok(()), |(uid, _)| anyhow::bail!("{uid:?} is missing"))
+        missing.map_or(Ok(()), |(uid, _)| {
+            Err(Missing(format!("{uid:?} is missing")).into())
+        })
     }
 }
 

@@ -35,6 +35,18 @@ impl Digest {
     }
 }
 
+/// The wrong answers in which mail that was saved is not there.
+#[derive(Debug)]
+pub struct Missing(pub String);
+
+impl std::fmt::Display for Missing {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str(&self.0)
+    }
+}
+
+impl std::error::Error for Missing {}
+
 /// What had been acknowledged when a request was about to be sent.
 #[derive(Clone, Copy, Default)]
 pub struct Moment {
@@ -80,6 +92,7 @@ pub struct Mailbox {
     messages: Vec<Message>,
     /// In order. A message leaves as soon as it is chosen for expunging.
     live: Vec<Uid>,
+    being_expunged: Vec<Uid>,
     now: Moment,
     /// Expunged before any answer showed which delivery they were.
     expunged_unseen: usize,
@@ -206,10 +219,17 @@ impl Mailbox {
     pub fn begin_expunge(&mut self, random: &mut ChaCha8Rng) -> Option<Uid> {
         let place = random.random_range(0..self.live.len());
         let is_free = self.live.len() > 1 && self.message(self.live[place]).holders == 0;
-        is_free.then(|| self.live.remove(place))
+        let uid = is_free.then(|| self.live.remove(place))?;
+        self.being_expunged.push(uid);
+        Some(uid)
+    }
+
+    pub fn unfinished_expunges(&self) -> Vec<Uid> {
+        self.being_expunged.clone()
     }
 
     pub fn end_expunge(&mut self, uid: Uid) {
+        self.being_expunged.retain(|&it| it != uid);
         self.now.expunged += 1;
         self.expunged_unseen += usize::from(self.message(uid).id.is_none());
     }
@@ -217,10 +237,9 @@ impl Mailbox {
     pub fn check_count(&self, asked: Moment, count: u32) -> anyhow::Result<()> {
         let expunges_begun = self.now.saved - self.live.len() as u32;
         let possible = asked.saved.saturating_sub(expunges_begun)..=self.begun() - asked.expunged;
-        ensure!(
-            possible.contains(&count),
-            "{count} messages, not {possible:?}"
-        );
+        let complaint = || format!("{count} messages, not {possible:?}");
+        ensure!(count >= *possible.start(), Missing(complaint()));
+        ensure!(count <= *possible.end(), complaint());
         Ok(())
     }
 
@@ -290,7 +309,7 @@ impl Mailbox {
             .filter(|it| it.is_saved && !it.is_found);
         ensure!(
             missing.count() <= self.expunged_unseen,
-            "saved mail is lost"
+            Missing("saved mail is lost".into())
         );
         Ok(())
     }
@@ -389,6 +408,6 @@ mod tests {
         let mut mailbox = after(&[1, 2], &[1]);
         assert_eq!(mailbox.begin_audit(1).unwrap(), [Uid(1)]);
         assert!(accepts(&mut mailbox, 1, &letter(2)));
-        assert!(mailbox.end_audit().is_err());
+        assert!(mailbox.end_audit().unwrap_err().is::<Missing>());
     }
 }

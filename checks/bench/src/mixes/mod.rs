@@ -5,10 +5,11 @@
 //! work that the window left for later, and none that was left from before.
 
 pub(crate) mod connections;
+mod cuttable;
 mod fault;
 mod fetch;
 pub(crate) mod loops;
-mod mailbox;
+pub(crate) mod mailbox;
 mod meter;
 pub(crate) mod mix;
 pub mod peak;

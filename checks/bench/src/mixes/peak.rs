@@ -51,6 +51,9 @@ pub struct Options {
     /// Trouble for node 2. A running cluster needs `faulty_disks` for lies and storms
     #[arg(long)]
     fault: Option<Fault>,
+    /// No client uses this node. The others take its share
+    #[arg(long, value_name = "NODE")]
+    without_clients: Option<usize>,
     /// At the end, read back only every Nth user's mail. Answers before then are all checked
     #[arg(long, value_name = "N", default_value_t = std::num::NonZeroUsize::MIN)]
     audit_every: std::num::NonZeroUsize,
@@ -117,7 +120,10 @@ pub async fn run(options: Options) -> anyhow::Result<bool> {
         cluster.nodes.len(),
     );
     let random = &mut ChaCha8Rng::seed_from_u64(!seed);
-    let door_of = (0..nodes).cycle().take(count).collect();
+    let entries = (0..nodes).filter(|it| Some(it + 1) != options.without_clients);
+    let entries: Arc<[usize]> = entries.collect();
+    ensure!(!entries.is_empty(), "no node is left for the clients");
+    let door_of = entries.iter().copied().cycle().take(count).collect();
     let doors = Door::all_of(&cluster)?;
     let users = &Arc::new(Users::new(Mix::Provider, seed, SKEW, doors, door_of));
     let rate = f64::from(options.rate) * nodes as f64;
@@ -139,7 +145,7 @@ pub async fn run(options: Options) -> anyhow::Result<bool> {
     eprintln!("measuring");
     let (length, retries) = (Duration::from_secs(options.seconds), users.doors.retries());
     recorder.write("start", Instant::now(), format_args!("{rate}"))?;
-    let load = drive(users, nodes, rate, length, random.next_u64(), &recorder);
+    let load = drive(users, &entries, rate, length, random.next_u64(), &recorder);
     let window = async {
         let Some(trouble) = &trouble else {
             return load.await;
@@ -153,7 +159,8 @@ pub async fn run(options: Options) -> anyhow::Result<bool> {
         Err(error) = recorder.follow_actives(cluster.admin(1)) => return Err(error),
     };
     for sample in &record.samples {
-        let (node, database) = (sample.user.0 % nodes + 1, homes[sample.user.0].database);
+        let node = entries[sample.user.0 % entries.len()] + 1;
+        let database = homes[sample.user.0].database;
         let (kind, ms) = (sample.kind, sample.latency().as_secs_f64() * 1e3);
         let fields = format_args!("{ms:.1} {kind:?} {node} {database} {}", sample.bytes);
         recorder.write("wait", sample.intended, fields)?;
@@ -172,14 +179,16 @@ pub async fn run(options: Options) -> anyhow::Result<bool> {
 }
 
 /// An open loop that outlasts a node's trouble. It keeps only the samples of saves and opens.
+/// The users take turns among the doors in `entries`.
 async fn drive(
     users: &Arc<Users>,
-    nodes: usize,
+    entries: &Arc<[usize]>,
     rate: f64,
     length: Duration,
     seed: u64,
     recorder: &Recorder,
 ) -> anyhow::Result<Record> {
+    let (nodes, entries) = (entries.len(), entries.clone());
     let room: Arc<[_]> = (0..nodes)
         .map(|_| Semaphore::new(MAX_UNDER_WAY_A_NODE))
         .collect();
@@ -187,13 +196,14 @@ async fn drive(
     let (sender, mut results) = mpsc::channel(nodes * MAX_UNDER_WAY_A_NODE);
     let mut arrivals = Some(Arrivals::start(rate, seed, move |random, intended| {
         let (users, sender, room) = (users.clone(), sender.clone(), room.clone());
+        let entries = entries.clone();
         let mut random = ChaCha8Rng::from_rng(random);
         async move {
             let node = std::sync::OnceLock::new();
             let admit = |user: UserId| {
                 let permit = room[user.0 % nodes].try_acquire();
                 permit
-                    .inspect_err(|_| _ = node.set(user.0 % nodes + 1))
+                    .inspect_err(|_| _ = node.set(entries[user.0 % nodes] + 1))
                     .ok()
             };
             let sample = users.act_if(&mut random, intended, admit).await;

@@ -101,6 +101,11 @@ impl TracedIo {
         let name = path.rsplit('/').next()?;
         let kinds = ["log", "twin", "pages", "segment"];
         let kind = kinds.into_iter().find(|it| name.starts_with(it));
+        let folder = path.rsplit('/').nth(1);
+        let folders = ["stand-in", "commits"];
+        let kind = (kind.or(folders.into_iter().find(|&it| Some(it) == folder)))
+            .or((call == "fsync").then_some("folders"))
+            .or((name.starts_with("map") || name == "root").then_some("map, root"));
         let counts = self.0.entry(kind.unwrap_or("other")).or_default();
         match call.ends_with("sync") {
             true => counts.syncs += 1,

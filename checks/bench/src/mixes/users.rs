@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Context;
-use candor_client::imap::{Imap, Response};
+use candor_client::imap::{Imap, Refused, Response};
 use candor_client::letter::Letter;
 use candor_client::lmtp::Lmtp;
 use candor_client::message::MessageId;
@@ -16,7 +16,7 @@ use rand_chacha::ChaCha8Rng;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout};
 
-use super::connections::{Door, Doors, Pool};
+use super::connections::{Door, Doors, Pause, Pool};
 use super::fetch::{self, Items};
 use super::mailbox::{Digest, Mailbox, Moment, Uid};
 use super::mix::{Kind, Mix};
@@ -211,16 +211,6 @@ impl Users {
         self.carry_out(user, list).await.map(drop)
     }
 
-    /// Copies all of a quiet inbox into itself. It follows [`Self::connect`].
-    pub async fn double_inbox(&self, user: UserId) -> anyhow::Result<()> {
-        let user = &self.all[user.0];
-        let mut session = user.sessions.take().context("no session")?;
-        session.imap.exchange("COPY 1:* INBOX").await?;
-        user.sessions.keep(session);
-        user.mailbox.lock().double();
-        (self.converse(user, Knowing::Everything, &[]).await).map(drop)
-    }
-
     /// Logs in and out.
     pub async fn log_in_once(&self, user: UserId) -> anyhow::Result<()> {
         self.carry_out(user, Plan::Login).await.map(drop)
@@ -282,7 +272,7 @@ impl Users {
         let users = || recipients.iter().map(|user| &self.all[user.0]);
         let addresses: Vec<_> = users().map(|user| user.address.as_str()).collect();
         let pool = &self.senders[door];
-        let _turn = pool.turn().await;
+        let (_turn, mut pause) = (pool.turn().await, Pause::default());
         loop {
             // A new letter for each try, since the last one may have been saved.
             let id = MessageId(self.next_message.fetch_add(1, Relaxed));
@@ -311,7 +301,7 @@ impl Users {
                 anyhow::Ok(())
             };
             if let Err(error) = attempt.await {
-                self.doors.pause_after(error).await;
+                self.doors.pause_after(error, &mut pause).await;
                 continue;
             }
             users().for_each(|user| user.mailbox.lock().end_delivery(id));
@@ -368,7 +358,7 @@ impl Users {
     }
 
     async fn visit(&self, user: &User) -> anyhow::Result<()> {
-        let _turn = user.sessions.turn().await;
+        let (_turn, mut pause) = (user.sessions.turn().await, Pause::default());
         loop {
             let asked = user.mailbox.lock().now();
             let attempt = async {
@@ -379,7 +369,7 @@ impl Users {
             };
             match attempt.await {
                 Ok(count) => return user.mailbox.lock().check_count(asked, count),
-                Err(error) => self.doors.pause_after(error).await,
+                Err(error) => self.doors.pause_after(error, &mut pause).await,
             }
         }
     }
@@ -392,48 +382,47 @@ impl Users {
         knowing: Knowing,
         commands: &[String],
     ) -> anyhow::Result<(Moment, Vec<Response>)> {
-        let _turn = user.sessions.turn().await;
+        let (_turn, mut pause) = (user.sessions.turn().await, Pause::default());
         loop {
             let (asked, mut count) = (user.mailbox.lock().now(), None);
+            let mut held = user.sessions.take();
             let attempt = async {
-                let mut session = match (user.sessions.take(), knowing) {
+                let session = match (&mut held, knowing) {
                     (Some(session), Knowing::Message(uid)) if uid.0 <= session.synced.saved => {
                         session
                     }
-                    (Some(Session { mut imap, .. }), _) => {
-                        count = Some(imap.poll().await?);
-                        Session {
-                            imap,
-                            synced: asked,
-                        }
+                    (Some(session), _) => {
+                        count = Some(session.imap.poll().await?);
+                        session.synced = asked;
+                        session
                     }
-                    (None, _) => {
+                    (held @ None, _) => {
                         let imap = self.doors.session(user.door, &user.address).await?;
                         count = Some(imap.exists());
-                        Session {
-                            imap,
-                            synced: asked,
-                        }
+                        let synced = asked;
+                        held.insert(Session { imap, synced })
                     }
                 };
-                let (synced, mut responses) = (session.synced, Vec::new());
+                let mut responses = Vec::new();
                 for command in commands {
                     responses = session.imap.exchange(command).await?;
                 }
-                user.sessions.keep(session);
-                anyhow::Ok((synced, responses))
+                anyhow::Ok((session.synced, responses))
             };
             let outcome = attempt.await;
+            let is_broken = outcome.as_ref().is_err_and(|it| !it.is::<Refused>());
+            match held.take().filter(|_| !is_broken) {
+                Some(session) => user.sessions.keep(session),
+                // Whatever ended this session has probably ended the others.
+                None if is_broken => user.sessions.close_idle(),
+                None => {}
+            }
             if let Some(count) = count {
                 user.mailbox.lock().check_count(asked, count)?;
             }
             match outcome {
                 Ok(answer) => return Ok(answer),
-                Err(error) => {
-                    // Whatever ended this session has probably ended the others.
-                    user.sessions.close_idle();
-                    self.doors.pause_after(error).await;
-                }
+                Err(error) => self.doors.pause_after(error, &mut pause).await,
             }
         }
     }

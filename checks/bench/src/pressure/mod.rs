@@ -3,5 +3,5 @@
 mod greed;
 pub mod neighbours;
 pub mod overload;
-mod people;
-mod target;
+pub(crate) mod people;
+pub(crate) mod target;

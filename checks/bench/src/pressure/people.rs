@@ -273,6 +273,9 @@ impl People {
             Kind::Flag => flag(person, &mut session, random.random_range(known), random).await,
             _ => list(person, &mut session).await,
         };
+        if done.as_ref().is_err_and(|it| self.target.is_farewell(it)) {
+            return Ok(Outcome::Refused);
+        }
         person.sessions.lock().push(session);
         Ok(unless_refused(done)?.map_or(Outcome::Refused, |()| Outcome::Good))
     }
@@ -289,8 +292,12 @@ impl People {
 
     /// Once all is quiet: each saved message is there once, and each refused one once at most.
     pub async fn audit(&self) -> anyhow::Result<()> {
+        self.audit_through(&self.target).await
+    }
+
+    pub async fn audit_through(&self, target: &Target) -> anyhow::Result<()> {
         let audit = async |person: &Person| {
-            let mut session = self.target.session(0, &person.address).await?;
+            let mut session = target.session(0, &person.address).await?;
             let first = person.inbox.lock().earlier + 1;
             let command = format!("FETCH {first}:* BODY.PEEK[HEADER.FIELDS (Subject)]");
             let responses = session.exchange(&command).await?;

@@ -27,6 +27,16 @@ pub struct Etcd {
     client: reqwest::Client,
 }
 
+/// Since etcd started.
+#[derive(Default)]
+pub struct Counts {
+    pub calls: f64,
+    pub writes: f64,
+    /// Each write counts once for each watch that gets it.
+    pub events: f64,
+    pub sent_bytes: f64,
+}
+
 impl Etcd {
     pub const PORTS: u16 = 2 * MEMBERS;
 
@@ -108,20 +118,22 @@ impl Etcd {
         self.members.iter().filter_map(pid_of).map(cpu_time).sum()
     }
 
-    /// Since the start: the calls that it got, and the messages that it sent to watches.
-    pub async fn counts(&self) -> anyhow::Result<(f64, f64)> {
-        let (mut calls, mut watch_messages) = (0.0, 0.0);
+    pub async fn counts(&self) -> anyhow::Result<Counts> {
+        let mut counts = Counts::default();
         for member in 0..MEMBERS {
             let metrics = self.get(member, "metrics").await?;
             for (name, value) in metrics.lines().filter_map(|it| it.rsplit_once(' ')) {
-                if name.starts_with("grpc_server_started_total{") {
-                    calls += value.parse::<f64>()?;
-                } else if name.starts_with(r#"grpc_server_msg_sent_total{grpc_method="Watch""#) {
-                    watch_messages += value.parse::<f64>()?;
-                }
+                let count = match name {
+                    "etcd_debugging_mvcc_put_total" if member == 0 => &mut counts.writes,
+                    "etcd_debugging_mvcc_events_total" => &mut counts.events,
+                    "etcd_network_client_grpc_sent_bytes_total" => &mut counts.sent_bytes,
+                    _ if name.starts_with("grpc_server_started_total{") => &mut counts.calls,
+                    _ => continue,
+                };
+                *count += value.parse::<f64>()?;
             }
         }
-        Ok((calls, watch_messages))
+        Ok(counts)
     }
 
     async fn get(&self, member: u16, path: &str) -> reqwest::Result<String> {

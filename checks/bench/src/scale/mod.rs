@@ -20,7 +20,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::admin::{Admin, Status};
 use crate::cluster::{PASSWORD, allow_many_connections, user_address};
-use etcd::Etcd;
+use etcd::{Counts, Etcd};
 use nodes::Nodes;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -79,8 +79,8 @@ struct Usage {
     at: Instant,
     nodes_cpu: Duration,
     etcd_cpu: Duration,
-    etcd_calls: f64,
-    watch_messages: f64,
+    etcd: Counts,
+    loopback_bytes: f64,
 }
 
 pub async fn run(options: Options) -> anyhow::Result<bool> {
@@ -239,13 +239,13 @@ impl Fleet {
     }
 
     async fn usage(&self) -> anyhow::Result<Usage> {
-        let (etcd_calls, watch_messages) = self.etcd.counts().await?;
+        let etcd = self.etcd.counts().await?;
         Ok(Usage {
             at: Instant::now(),
             nodes_cpu: self.nodes.cpu_time(),
             etcd_cpu: self.etcd.cpu_time(),
-            etcd_calls,
-            watch_messages,
+            etcd,
+            loopback_bytes: loopback_bytes()?,
         })
     }
 
@@ -254,17 +254,29 @@ impl Fleet {
         let node_cpu =
             self.nodes.cpu_time().saturating_sub(before.nodes_cpu) / u32::from(self.nodes.count);
         let etcd_cpu = self.etcd.cpu_time().saturating_sub(before.etcd_cpu);
-        let (calls, watch_messages) = self.etcd.counts().await?;
+        let (etcd, loopback_bytes) = (self.etcd.counts().await?, loopback_bytes()?);
         println!(
-            "{step}: {seconds:.2} s; a node {} ms of CPU ({:.2}%); etcd {} ms, {} calls, {} to watches",
+            "{step}: {seconds:.2} s; a node {} ms of CPU ({:.2}%); etcd {} ms, {} calls, {} writes, \
+             {} events, {:.1} MB sent; {:.1} MB on loopback",
             node_cpu.as_millis(),
             100.0 * node_cpu.as_secs_f64() / seconds,
             etcd_cpu.as_millis(),
-            calls - before.etcd_calls,
-            watch_messages - before.watch_messages,
+            etcd.calls - before.etcd.calls,
+            etcd.writes - before.etcd.writes,
+            etcd.events - before.etcd.events,
+            (etcd.sent_bytes - before.etcd.sent_bytes) / 1e6,
+            (loopback_bytes - before.loopback_bytes) / 1e6,
         );
         Ok(())
     }
+}
+
+/// Of all programs in this network namespace.
+fn loopback_bytes() -> anyhow::Result<f64> {
+    let table = std::fs::read_to_string("/proc/self/net/dev")?;
+    let row = table.lines().find_map(|it| it.trim().strip_prefix("lo:"));
+    let bytes = row.and_then(|it| it.split_whitespace().next());
+    Ok(bytes.context("there is no loopback device")?.parse()?)
 }
 
 pub(crate) fn passwd_line(number: usize) -> String {

@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::VICTIM;
 use super::network::Conditions;
 use super::servers::Servers;
+use crate::mixes::connections::Doors;
 
 pub const DISKS: u32 = 4;
 const DYING_DISK: u32 = 1;
@@ -39,6 +40,9 @@ pub enum Fault {
     Kill,
     /// Of its four disks, one dies and one lies as above. It goes with no other fault
     Disks,
+    /// Its site, one of three, is lost with etcd's leader, and returns for the last third. It takes
+    /// 6, 9 or more nodes, and puts them in sites for all the faults
+    Site,
 }
 
 fn order_to_lie() -> Value {
@@ -59,10 +63,16 @@ impl Fault {
     }
 
     /// Starts the fault now, and ends it at that time. A storm must have been brewed.
-    pub async fn cause(self, servers: &mut Servers, until: Instant) -> anyhow::Result<()> {
+    pub async fn cause(
+        self,
+        servers: &mut Servers,
+        doors: &Doors,
+        until: Instant,
+    ) -> anyhow::Result<()> {
         let (victim, admin) = (&mut servers.victim, servers.cluster.admin(VICTIM));
         match self {
             Self::Healthy => {}
+            Self::Site => return super::site::lose_and_bring_back(servers, doors, until).await,
             Self::Lies => admin.fault(order_to_lie()).await?,
             Self::Disks => {
                 let rates = json!({"read-error": 1, "write-error": 1, "sync-error": 1});
@@ -101,7 +111,7 @@ impl Fault {
             ensure!(lies > 0, "the disk never lied");
         }
         match self {
-            Self::Healthy | Self::Cpu | Self::Disks => {}
+            Self::Healthy | Self::Cpu | Self::Disks | Self::Site => {}
             Self::Lies | Self::Iops | Self::Stalls | Self::Storm => {
                 admin.fault(json!({"action": "clear"})).await?;
             }

@@ -1,7 +1,7 @@
 //! Hosts in network namespaces of their own, with a delay on the packets between them.
 //!
 //! The benchmark and its clients run in a private namespace, which routes between the hosts. What
-//! one host sends to another takes a detour through a TUN device, where two threads delay or lose
+//! one host sends to another takes a detour through a TUN device, where threads delay or lose
 //! it. That needs no `netem` in the kernel. Clients reach every host without delay.
 
 use std::net::Ipv4Addr;
@@ -19,6 +19,8 @@ use tun_tap::{Iface, Mode};
 
 const IN_OWN_NETWORK: &str = "CANDOR_BENCH_IN_OWN_NETWORK";
 const MTU_BYTES: usize = 9000;
+/// The third bytes of the source and target addresses.
+const HOST_NUMBERS_IN_PACKET: [usize; 2] = [14, 18];
 const MAX_DELAYED_PACKETS: usize = 30_000;
 
 /// Starts this program again in a new network namespace, unless that has been done.
@@ -43,6 +45,16 @@ pub struct Conditions {
     pub lost_share: f64,
 }
 
+/// How long a packet takes between two hosts.
+#[derive(Clone, Copy)]
+pub struct Way {
+    pub near: Duration,
+    /// To or from a host of the far site.
+    pub far: Duration,
+    /// By the host's number.
+    pub is_far: fn(u8) -> bool,
+}
+
 pub struct Host {
     pub address: Ipv4Addr,
     pub conditions: Arc<Mutex<Conditions>>,
@@ -51,7 +63,7 @@ pub struct Host {
 }
 
 impl Host {
-    pub async fn add(number: u8, one_way: Duration) -> anyhow::Result<Self> {
+    pub async fn add(number: u8, way: Way) -> anyhow::Result<Self> {
         let mut holder = child("unshare")
             .args(["--net", "sh", "-c", "echo; exec sleep infinity"])
             .stdout(std::process::Stdio::piped())
@@ -79,17 +91,18 @@ impl Host {
         ensure!(status.success(), "cannot set up the network");
         Ok(Self {
             address: Ipv4Addr::new(10, 213, number, 2),
-            conditions: delay_packets(device, one_way, getrandom::u64()?),
+            conditions: delay_packets(device, way, getrandom::u64()?),
             holder,
         })
     }
 
     /// Runs the program on this host, under the child's own process id.
-    pub fn command(&self, program: impl AsRef<std::ffi::OsStr>) -> Command {
+    pub fn command(&self, launcher: &[String], program: impl AsRef<std::ffi::OsStr>) -> Command {
         let mut command = child("nsenter");
         let holder = self.holder.id().unwrap_or_default().to_string();
         // The scheduler shares the processors out by session.
-        (command.args(["--net", "--target", &holder, "setsid"])).arg(program);
+        command.args(["--net", "--target", &holder, "setsid"]);
+        command.args(launcher).arg(program);
         command
     }
 }
@@ -102,24 +115,32 @@ fn child(program: &str) -> Command {
     command
 }
 
-fn delay_packets(device: Iface, one_way: Duration, seed: u64) -> Arc<Mutex<Conditions>> {
+fn delay_packets(device: Iface, way: Way, seed: u64) -> Arc<Mutex<Conditions>> {
     let (device, conditions) = (Arc::new(device), Arc::<Mutex<Conditions>>::default());
-    let (queue, queued) = mpsc::sync_channel(MAX_DELAYED_PACKETS);
+    // A queue for each delay, so that no packet waits behind one that has farther to go.
+    let queues = [(); 2].map(|()| {
+        let (queue, queued) = mpsc::sync_channel::<(Instant, Vec<u8>)>(MAX_DELAYED_PACKETS);
+        let device = device.clone();
+        std::thread::spawn(move || {
+            for (due, packet) in queued {
+                std::thread::sleep(due.saturating_duration_since(Instant::now()));
+                let _ = device.send(&packet);
+            }
+        });
+        queue
+    });
     let (input, current) = (device.clone(), conditions.clone());
     std::thread::spawn(move || {
         let (mut packet, mut random) = ([0; MTU_BYTES], ChaCha8Rng::seed_from_u64(seed));
         while let Ok(length) = input.recv(&mut packet) {
             let conditions = *current.lock();
             if !random.random_bool(conditions.lost_share) {
+                let [from, to] = HOST_NUMBERS_IN_PACKET.map(|it| (way.is_far)(packet[it]));
+                let one_way = if from == to { way.near } else { way.far };
                 let due = Instant::now() + one_way + conditions.extra_delay;
-                let _ = queue.send((due, packet[..length].to_vec()));
+                let _ =
+                    queues[usize::from(one_way != way.near)].send((due, packet[..length].to_vec()));
             }
-        }
-    });
-    std::thread::spawn(move || {
-        for (due, packet) in queued {
-            std::thread::sleep(due.saturating_duration_since(Instant::now()));
-            let _ = device.send(&packet);
         }
     });
     conditions

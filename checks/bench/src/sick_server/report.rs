@@ -7,6 +7,7 @@ use clap::ValueEnum;
 use tokio::time::Instant;
 
 use super::faults::Fault;
+use super::site::{TIME_TO_TAKE_OVER, time_of_return};
 use crate::load::Latencies;
 use crate::mixes::mix::Kind;
 use crate::mixes::users::Sample;
@@ -21,21 +22,26 @@ pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
 pub struct Window {
     pub fault: Fault,
     pub struck_at: Instant,
+    pub end: Instant,
     /// Without the clients of a sick server.
     pub samples: Vec<Sample>,
+    /// By how much the driver began each operation late. The waits include that.
+    pub late_starts: Latencies,
     /// For each user, whether their database was active on that server.
     pub is_affected: Vec<bool>,
     /// Or whether it was active there, but on a disk that the fault spares.
     pub is_on_sound_disk: Vec<bool>,
     /// Databases with a new epoch: the affected ones, and others.
     pub moved: [usize; 2],
+    /// That a sound node took, on average.
+    pub cores: f64,
     pub retries: u64,
 }
 
 /// Round trips between nodes, and syncs, that must follow each other.
 fn floor(kind: Kind) -> (u32, u32) {
     match kind {
-        Kind::Deliver => (3, 1),
+        Kind::Deliver => (2, 1),
         Kind::Open | Kind::Poll => (1, 0),
         Kind::List | Kind::Sync | Kind::Login => (2, 0),
         Kind::Flag => (2, 1),
@@ -78,6 +84,16 @@ impl Window {
                 longest.join(" ")
             );
         }
+        let second = Duration::from_secs(1);
+        for kind in [Kind::Deliver, Kind::Open, Kind::Login] {
+            let starts = (0..25).map(|it| self.struck_at + second * it);
+            let p99s = starts.take_while(|&it| it < self.end).map(|start| {
+                let span = start..start + second;
+                let waits = self.waits(|it| it.kind == kind && span.contains(&it.intended));
+                format!(" {:.0}", waits.quantile(0.99))
+            });
+            println!("  p99 of {kind:?}, by second:{}", String::from_iter(p99s));
+        }
     }
 
     /// One line, in which `!` marks each miss.
@@ -93,6 +109,20 @@ impl Window {
         let figures = if self.fault == Fault::Healthy {
             let (all, moved) = (p99s(HEALTHY_LIMITS_MS, &|_| true), left + others);
             format!("all {all}, moved {moved}{}", mark(moved == 0))
+        } else if self.fault == Fault::Site {
+            let (settled, returned) = (
+                self.struck_at + TIME_TO_TAKE_OVER,
+                time_of_return(self.struck_at, self.end),
+            );
+            let [away, back] = [settled..returned, returned..self.end]
+                .map(|span| p99s(SICK_LIMITS_MS, &|it| span.contains(&it.intended)));
+            let first =
+                (self.samples.iter()).filter(|it| it.intended < self.struck_at + TIME_TO_NOTICE);
+            let served = first.map(|it| it.ended).max().unwrap_or(self.struck_at) - self.struck_at;
+            let (seconds, mark) = (served.as_secs_f64(), mark(served <= TIME_TO_TAKE_OVER));
+            format!(
+                "all served after {seconds:.1} s{mark}, from 3 s on {away}, as it returns {back}, moved {left}+{others}"
+            )
         } else {
             let affected = p99s(SICK_LIMITS_MS, &|it| {
                 self.is_affected[it.user.0] && it.intended >= self.struck_at + TIME_TO_NOTICE
@@ -111,10 +141,13 @@ impl Window {
         let longest = self.waits(|_| true).quantile(1.0);
         let name = self.fault.to_possible_value().unwrap_or_default();
         format!(
-            "{:8}{figures}, longest {longest:.0}{}, retries {}",
+            "{:8}{figures}, longest {longest:.0}{}, retries {}, cores {:.2}, driver {:.1}/{:.0}",
             name.get_name(),
-            mark(longest <= LONGEST_LIMIT_MS),
-            self.retries
+            mark(longest <= LONGEST_LIMIT_MS || self.fault == Fault::Site),
+            self.retries,
+            self.cores,
+            self.late_starts.quantile(0.99),
+            self.late_starts.quantile(1.0),
         )
     }
 }
@@ -126,6 +159,7 @@ pub fn print_legend(round_trip: Duration, sync: Duration) {
     println!(
         "p99 in ms to save/open. Floor {save:.1}/{open:.1}; limits {HEALTHY_LIMITS_MS:?} healthy, else \
          {SICK_LIMITS_MS:?}; ! is a miss.\n\
-         affected: from {TIME_TO_NOTICE:?} after the fault starts. moved: affected + other databases."
+         affected: from {TIME_TO_NOTICE:?} after the fault starts. moved: affected + other databases.\n\
+         driver: how late it began operations, in ms, at p99 and at most."
     );
 }

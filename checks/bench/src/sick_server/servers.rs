@@ -11,13 +11,26 @@ use tempfile::TempDir;
 use tokio::process::{Child, Command};
 
 use super::faults::{DISKS, Fault};
-use super::network::Host;
+use super::network::{Host, Way};
+use super::placement::Placement;
+use super::site::{SITES, is_far, is_lost, site_of};
 use super::{Options, VICTIM};
 use crate::cluster::Cluster;
+
+/// Above the nodes' numbers.
+const FIRST_ETCD_HOST: u8 = 100;
+const QUICK_ELECTIONS: &[&str] = &[
+    "--heartbeat-interval=50",
+    "--election-timeout=500",
+    "--pre-vote",
+];
 
 /// Dropping it ends the processes, and then deletes their data.
 pub struct Servers {
     pub victim: Server,
+    /// With sites, the other nodes in the victim's, and its member of etcd.
+    pub victims_site: Vec<Server>,
+    pub etcd_urls: Vec<String>,
     _others: Vec<Server>,
     pub cluster: Cluster,
 }
@@ -52,24 +65,43 @@ impl Server {
 }
 
 impl Servers {
-    pub async fn start(options: &Options) -> anyhow::Result<Self> {
+    pub async fn start(options: &Options, placement: &Placement) -> anyhow::Result<Self> {
         let parent = options.dir.clone().unwrap_or_else(std::env::temp_dir);
         std::fs::create_dir_all(&parent)?;
         let folder = TempDir::with_prefix_in("candor-bench-", parent)?;
-        let (dir, one_way) = (folder.path(), options.round_trip() / 2);
+        let (dir, near) = (folder.path(), options.round_trip() / 2);
+        let one_way = Way {
+            near,
+            far: (options.far_site_ms).map_or(near, |it| Duration::from_millis(it) / 2),
+            // Each member of etcd is in the site of the node with its number.
+            is_far: |host| {
+                is_far(
+                    host.checked_sub(FIRST_ETCD_HOST)
+                        .map_or(host, |it| it + 1)
+                        .max(1)
+                        .into(),
+                )
+            },
+        };
         let logs = options.logs.as_deref().unwrap_or(dir);
         std::fs::create_dir_all(logs)?;
         let beside = std::env::current_exe()?.with_file_name("candor");
         let program = options.candor.as_ref().unwrap_or(&beside);
 
         let mut hosts = Vec::new();
-        for number in 1..=options.nodes {
+        for number in 1..=placement.nodes {
             hosts.push(Host::add(number, one_way).await?);
         }
-        let (etcd, url) = start_etcd(dir, logs, one_way).await?;
-        init(program, &hosts, &url, dir, options).await?;
+        let members = if options.has_sites() { SITES } else { 1 };
+        let settings = if options.quick_elections {
+            QUICK_ELECTIONS
+        } else {
+            &[]
+        };
+        let (etcd, etcd_urls) = start_etcd(members, settings, dir, logs, one_way).await?;
+        init(program, &hosts, &etcd_urls.join(","), dir, options).await?;
 
-        let (mut servers, mut nodes, mut token) = (vec![etcd], Vec::new(), None);
+        let (mut servers, mut nodes, mut token) = (Vec::new(), Vec::new(), None);
         for (host, id) in hosts.into_iter().zip(1..) {
             let path = dir.join(format!("node{id}.toml"));
             let mut config: toml::Table = std::fs::read_to_string(&path)?.parse()?;
@@ -87,14 +119,14 @@ impl Servers {
                 }
             }
 
-            let mut command = host.command(program);
+            let mut command = host.command(&placement.launcher(id), program);
             command.args(["node", "--config"]).arg(&path);
             let server = Server::start(host, command, logs.join(format!("node{id}.log")))?;
             let mut entry = serde_json::to_value(&config["listen"])?;
             (entry["id"], entry["pid"]) = (id.into(), server.process.id().into());
             token = config["cluster"]["admin_token"].as_str().map(String::from);
             nodes.push(entry);
-            servers.push(server);
+            servers.push((id, server));
         }
         // An earlier release has one token for all nodes, and none for the operator.
         let token = (std::fs::read_to_string(dir.join("admin.token")).ok()).or(token);
@@ -102,23 +134,63 @@ impl Servers {
         let manifest = json!({"nodes": nodes, "admin_token": token, "ca_file": dir.join("ca.pem")});
         let path = dir.join("cluster.json");
         std::fs::write(&path, manifest.to_string())?;
+        let (_, victim) = servers.remove(VICTIM as usize - 1);
+        // Each member of etcd is in the site of the node with its number.
+        servers.extend((1..).zip(etcd));
+        let lost = servers.extract_if(.., |it| options.has_sites() && is_lost(it.0));
         Ok(Self {
-            victim: servers.remove(VICTIM as usize),
-            _others: servers,
+            victim,
+            victims_site: lost.map(|it| it.1).collect(),
+            etcd_urls,
+            _others: servers.into_iter().map(|it| it.1).collect(),
             cluster: Cluster::started_by_caller(&path, folder)?,
         })
     }
 }
 
-/// Also returns its URL.
-async fn start_etcd(dir: &Path, logs: &Path, delay: Duration) -> anyhow::Result<(Server, String)> {
-    let host = Host::add(0, delay).await?;
-    let url = format!("http://{}:2379", host.address);
-    let mut command = host.command("etcd");
-    command.arg("--data-dir").arg(dir.join("etcd"));
-    command.args(["--listen-client-urls", &url]);
-    command.args(["--advertise-client-urls", &url]);
-    Ok((Server::start(host, command, logs.join("etcd.log"))?, url))
+/// Also returns their URLs.
+async fn start_etcd(
+    members: u32,
+    settings: &[&str],
+    dir: &Path,
+    logs: &Path,
+    delay: Way,
+) -> anyhow::Result<(Vec<Server>, Vec<String>)> {
+    let mut hosts = Vec::new();
+    for number in (FIRST_ETCD_HOST..).take(members as usize) {
+        hosts.push(Host::add(number, delay).await?);
+    }
+    let peer_url = |host: &Host| format!("http://{}:2380", host.address);
+    let all = Vec::from_iter(
+        hosts
+            .iter()
+            .map(|it| format!("{}={}", it.address, peer_url(it))),
+    );
+    let (mut servers, mut urls) = (Vec::new(), Vec::new());
+    for (host, number) in hosts.into_iter().zip(1..) {
+        let (url, mut command) = (
+            format!("http://{}:2379", host.address),
+            host.command(&[], "etcd"),
+        );
+        command
+            .arg("--data-dir")
+            .arg(dir.join(format!("etcd{number}")));
+        command.args(["--name", &host.address.to_string()]);
+        command.args(["--initial-cluster", &all.join(",")]);
+        command.args(["--listen-peer-urls", &peer_url(&host)]);
+        command.args(["--initial-advertise-peer-urls", &peer_url(&host)]);
+        command.args(["--listen-client-urls", &url]);
+        command
+            .args(["--advertise-client-urls", &url])
+            .args(settings);
+        servers.push(Server::start(
+            host,
+            command,
+            logs.join(format!("etcd{number}.log")),
+        )?);
+        urls.push(url);
+    }
+    Ok((servers, urls))
 }
 
 async fn init(
@@ -135,10 +207,19 @@ async fn init(
         .with_context(|| format!("cannot start {}", program.display()))?;
     let help = String::from_utf8(help.stdout)?;
     let newer_options = ["--allow-cleartext-etcd", "--allow-unconfirmed-reads"];
-    let databases = u32::from(options.nodes) * options.actives;
+    let databases = hosts.len() as u32 * options.actives;
+    let place = |(host, id): (&Host, u32)| match options.has_sites() {
+        true => format!("{}@site{}", host.address, site_of(id)),
+        false => host.address.to_string(),
+    };
     let output = Command::new(program)
         .arg("init")
-        .args(hosts.iter().map(|it| it.address.to_string()))
+        .args(hosts.iter().zip(1..).map(place))
+        .args(
+            options
+                .has_sites()
+                .then_some("--etcd-sites=site1,site2,site3"),
+        )
         .args(["--etcd", etcd, "--lmtp-networks", "10.213.0.0/16"])
         .args(["--databases", &databases.to_string()])
         .args(newer_options.iter().filter(|&it| help.contains(it)))

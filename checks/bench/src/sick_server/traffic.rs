@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::{Options, say};
 use crate::cluster::{Cluster, PASSWORD, user_address};
-use crate::load::{Arrivals, UserId};
+use crate::load::{Arrivals, Latencies, UserId};
 use crate::mixes::connections::Door;
 use crate::mixes::loops::{fill_inbox, for_each_user};
 use crate::mixes::mix::Mix;
@@ -61,7 +61,7 @@ impl Traffic {
             random: ChaCha8Rng::seed_from_u64(!seed),
             databases: homes.iter().map(|it| it.database).collect(),
             entry_nodes,
-            operations_a_second: f64::from(options.rate) * f64::from(options.nodes),
+            operations_a_second: f64::from(options.rate) * cluster.nodes.len() as f64,
         })
     }
 
@@ -74,8 +74,9 @@ impl Traffic {
         (self.databases.iter().map(|it| databases.contains(it))).collect()
     }
 
-    /// Begins operations until then, and waits for all of them.
-    pub async fn run_until(&mut self, end: Instant) -> anyhow::Result<Vec<Sample>> {
+    /// Begins operations until then, and waits for all of them. Also gives how late each began,
+    /// which is the driver's own delay.
+    pub async fn run_until(&mut self, end: Instant) -> anyhow::Result<(Vec<Sample>, Latencies)> {
         let room = Arc::new(Semaphore::new(MAX_UNDER_WAY_AT_VICTIM));
         let (sender, mut results) = mpsc::channel(MAX_UNDER_WAY_AT_VICTIM);
         let shared = (self.users.clone(), self.entry_nodes.clone(), room, sender);
@@ -88,8 +89,9 @@ impl Traffic {
                     super::VICTIM => room.try_acquire().ok().map(Some),
                     _ => Some(None),
                 };
+                let lateness = intended.elapsed();
                 let sample = users.act_if(&mut random, intended, admit).await;
-                let _ = sender.send(sample).await;
+                let _ = sender.send((sample, lateness)).await;
             }
         });
         let stop = async {
@@ -98,11 +100,12 @@ impl Traffic {
             anyhow::Ok(())
         };
         let collect = async {
-            let mut samples = Vec::new();
-            while let Some(sample) = results.recv().await {
+            let (mut samples, mut late_starts) = (Vec::new(), Vec::new());
+            while let Some((sample, lateness)) = results.recv().await {
                 samples.extend(sample?);
+                late_starts.push(lateness);
             }
-            Ok(samples)
+            Ok((samples, Latencies::new(late_starts)))
         };
         Ok(tokio::try_join!(stop, collect)?.1)
     }

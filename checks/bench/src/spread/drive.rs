@@ -1,5 +1,6 @@
 //! One driver: its share of the accounts, their idlers, the open loop, and the final reading.
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::iter::once;
 use std::path::PathBuf;
@@ -16,8 +17,8 @@ use rand_chacha::ChaCha8Rng;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
-use super::Fleet;
-use super::record::{Outcome, Record, Route, Run, SLICES_A_SECOND, Work};
+use super::record::{Failure, Outcome, Record, Route, Run, SLICES_A_SECOND, Work};
+use super::{Fleet, balancer};
 use crate::cluster::{Cluster, PASSWORD, allow_many_connections, user_address};
 use crate::load::{Arrivals, UserId};
 use crate::mixes::connections::Door;
@@ -28,14 +29,13 @@ use crate::mixes::users::Users;
 use crate::sick_server::say;
 
 const SKEW: f64 = 0.5;
-/// They lie far apart, so that the next one is in another rack.
-const MAX_DOORS: usize = 8;
 /// A node with more under way is sent nothing, as a balancer would do. Those operations are counted.
 const MAX_UNDER_WAY_A_DOOR: usize = 1000;
 const ACCOUNTS_A_REQUEST: usize = 100_000;
 const USERS_AT_ONCE: usize = 32;
 const SPARE_SESSION_LIFETIME: Duration = Duration::from_secs(5);
 const IDLER_TIMEOUT: Duration = Duration::from_secs(60);
+const IDLER_HEAD_START: Duration = Duration::from_secs(2);
 const FAILURES_TO_KEEP: usize = 5;
 
 #[derive(clap::Args)]
@@ -63,6 +63,9 @@ pub struct Options {
     /// This driver's idling sessions, on its accounts by turns
     #[arg(long, default_value_t = 0)]
     idlers: usize,
+    /// A client's pause before it tries again doubles from 20 ms up to this
+    #[arg(long, default_value_t = 1000)]
+    longest_pause_ms: u64,
     /// Where to write the record
     #[arg(long, value_name = "FILE")]
     record: PathBuf,
@@ -79,6 +82,8 @@ struct Driver {
     routes: Vec<Route>,
     /// For each door. The users take the doors by turns.
     room: Vec<Semaphore>,
+    /// For each door.
+    nodes: Vec<u32>,
     start: Instant,
     record: Mutex<Record>,
     outcome: Mutex<Outcome>,
@@ -106,30 +111,38 @@ pub async fn run(options: &Options) -> anyhow::Result<bool> {
     say("loading mail");
     driver.load_mail().await?;
     say("gathering idlers");
-    let idlers = driver.gather_idlers(options.idlers).await?;
+    let idlers = driver.gather_idlers(options.idlers).await;
+    let unused = options.fleet.open()?;
+    let nodes = driver
+        .nodes
+        .iter()
+        .map(|&id| (id, unused.admin(id).clone()));
+    balancer::start(driver.users.clone(), nodes.collect())?;
     say("the load starts");
     driver.outcome.lock().late_seconds = start.elapsed().as_secs_f64().ceil() as u64;
-    let earlier_retries = driver.users.doors.retries();
+    say(&format!(
+        "retries so far: {:?}",
+        driver.users.doors.take_reasons()
+    ));
     let rates = once(options.rate).chain(options.steps.iter().map(|it| it.1));
     driver.keep_up(rates.zip(ends)).await?;
-    driver.outcome.lock().retries = driver.users.doors.retries() - earlier_retries;
+    driver.outcome.lock().retries = driver.users.doors.take_reasons();
     say("reading mail back");
     driver.audit(idlers).await;
 
     let (mut record, outcome) = (driver.record.lock(), driver.outcome.lock());
     say(&format!("{outcome:?}"));
     record.outcomes.insert(share, outcome.clone());
-    record.write(file)?;
-    Ok(outcome.failures == 0)
+    record.write_packed(file)?;
+    Ok(outcome.failures.is_empty())
 }
 
 impl Driver {
     async fn new(cluster: &Cluster, options: &Options, start: Instant) -> anyhow::Result<Self> {
         let (share, count) = (options.share as usize, options.users as usize);
         let (first, nodes) = (options.first_account + share * count, cluster.nodes.len());
-        let (all_doors, door_count) = (Door::all_of(cluster)?, nodes.min(MAX_DOORS));
-        let places = (0..door_count).map(|door| (share + door * nodes / door_count) % nodes);
-        let (mut places, seed) = (Vec::from_iter(places), getrandom::u64()?);
+        let (mut places, seed) = (balancer::places_of_doors(share, nodes), getrandom::u64()?);
+        let (all_doors, door_count) = (Door::all_of(cluster)?, places.len());
         // So that the clients of a dead node do not all go to the same neighbour.
         places[1..].shuffle(&mut ChaCha8Rng::seed_from_u64(!seed));
         let place_of = |door: usize| places[door];
@@ -139,6 +152,7 @@ impl Driver {
         let mut users = Users::new(Mix::Provider, seed, SKEW, doors.collect(), door_of);
         users.number_from(first);
         users.doors.learn_names(cluster)?;
+        (users.doors).back_off_up_to(Duration::from_millis(options.longest_pause_ms));
 
         let admin = cluster.admin(cluster.nodes[place_of(0)].id);
         let addresses = Vec::from_iter((first..first + count).map(user_address));
@@ -159,6 +173,7 @@ impl Driver {
             users: Arc::new(users),
             routes: routes.try_collect().await?,
             room: Vec::from_iter((0..door_count).map(|_| Semaphore::new(MAX_UNDER_WAY_A_DOOR))),
+            nodes: Vec::from_iter(places.iter().map(|&it| cluster.nodes[it].id)),
             start,
             record: Mutex::new(Record::new(options.run.clone())),
             outcome: Mutex::default(),
@@ -176,20 +191,20 @@ impl Driver {
         for_each_user(&self.users, 0..self.users.count(), load).await
     }
 
-    async fn gather_idlers(self: &Arc<Self>, count: usize) -> anyhow::Result<Vec<Idler>> {
+    async fn gather_idlers(self: &Arc<Self>, count: usize) -> Vec<Idler> {
         let begin = async |number| {
             let (driver, user) = (self.clone(), UserId(number % self.users.count()));
             let (sender, mut told) = watch::channel(None);
             tokio::spawn(async move {
                 let Err(error) = driver.users.idle(user, sender).await;
-                driver.fail(&error);
+                driver.fail("Idle", &error);
             });
-            let idling = timeout(IDLER_TIMEOUT, told.wait_for(Option::is_some)).await;
-            drop(idling.context("an idler cannot log in")?);
-            Ok((user, told))
+            // One that cannot log in keeps trying, and the audit finds it if it never does.
+            _ = timeout(IDLER_HEAD_START, told.wait_for(Option::is_some)).await;
+            (user, told)
         };
         let idlers = stream::iter(0..count).map(begin);
-        idlers.buffer_unordered(USERS_AT_ONCE).try_collect().await
+        idlers.buffer_unordered(USERS_AT_ONCE).collect().await
     }
 
     /// Begins operations at each rate until its second, and then waits for all of them.
@@ -221,7 +236,9 @@ impl Driver {
     }
 
     async fn act(&self, random: &mut ChaCha8Rng, intended: Instant) {
+        let chosen = Mutex::new(UserId(0));
         let admit = |user: UserId| {
+            *chosen.lock() = user;
             let permit = self.room[user.0 % self.room.len()].try_acquire();
             (permit.inspect_err(|_| self.note(user, Work::Unsent, intended, Duration::ZERO))).ok()
         };
@@ -235,7 +252,16 @@ impl Driver {
                 self.note(sample.user, work, intended, sample.latency());
             }
             Ok(None) => {}
-            Err(error) => self.fail(&error),
+            Err(error) => {
+                self.note(
+                    chosen.into_inner(),
+                    Work::Failed,
+                    intended,
+                    intended.elapsed(),
+                );
+                // Its outermost context is the kind of operation.
+                self.fail(&error.to_string(), &error);
+            }
         }
     }
 
@@ -249,17 +275,20 @@ impl Driver {
     }
 
     /// The run goes on, since the other drivers count on this one's load.
-    fn fail(&self, error: &anyhow::Error) {
-        let mut outcome = self.outcome.lock();
-        outcome.failures += 1;
-        if outcome.first_failures.len() < FAILURES_TO_KEEP {
+    fn fail(&self, operation: &str, error: &anyhow::Error) {
+        let (mut outcome, kind) = (self.outcome.lock(), Failure::of(error));
+        let counts = outcome.failures.entry(kind).or_default();
+        *counts.entry(operation.into()).or_default() += 1;
+        let first = outcome.first_failures.entry(kind).or_default();
+        if first.len() < FAILURES_TO_KEEP {
             say(&format!("FAILED: {error:#}"));
-            outcome.first_failures.push(format!("{error:#}"));
+            first.push(format!("{error:#}"));
         }
     }
 
     /// Every acknowledged message must be there once and whole, and every idler must know of it.
     async fn audit(self: &Arc<Self>, idlers: Vec<Idler>) {
+        let unread = Mutex::new(HashSet::new());
         let read_back = async |user| {
             let users = self.users.clone();
             let reading = tokio::spawn(async move { users.audit_deliveries(user).await });
@@ -268,23 +297,26 @@ impl Driver {
                     let count = self.users.message_count(user);
                     self.outcome.lock().messages_read_back += u64::from(count);
                 }
-                Err(error) => self.fail(&error),
+                Err(error) => {
+                    unread.lock().insert(user.0);
+                    self.fail("Audit", &error);
+                }
             }
         };
         let users = stream::iter(0..self.users.count()).map(UserId);
         users.for_each_concurrent(USERS_AT_ONCE, read_back).await;
-        if self.outcome.lock().failures > 0 {
-            return;
-        }
-        let deadline = Instant::now() + IDLER_TIMEOUT;
-        for (user, mut told) in idlers {
+        let (unread, deadline) = (unread.into_inner(), Instant::now() + IDLER_TIMEOUT);
+        for (user, mut told) in idlers.into_iter().filter(|it| !unread.contains(&it.0.0)) {
             let count = self.users.message_count(user);
-            _ = timeout_at(deadline, told.wait_for(|it| *it == Some(count))).await;
-            match *told.borrow() {
-                Some(known) if known == count => self.outcome.lock().idlers += 1,
-                known => self.fail(&anyhow!(
-                    "{user:?} idles with {known:?} of {count} messages"
-                )),
+            let hearing = timeout_at(deadline, told.wait_for(|it| *it == Some(count)));
+            let late = hearing.await.err();
+            let known = *told.borrow();
+            let complaint = anyhow!("{user:?} idles with {known:?} of {count} messages");
+            match (known, late) {
+                (Some(known), _) if known == count => self.outcome.lock().idlers += 1,
+                // It has no session, so it has been told nothing wrong.
+                (None, Some(late)) => self.fail("Idle", &anyhow!(late).context(complaint)),
+                _ => self.fail("Idle", &complaint),
             }
         }
     }

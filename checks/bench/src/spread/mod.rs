@@ -3,12 +3,16 @@
 //! Each step is a command of its own. The drivers never talk to each other: each has its own share of
 //! the accounts, so it can judge every answer alone, and the wall clock lines their records up.
 
+mod balancer;
 mod drive;
+mod histogram;
+mod lose;
 mod record;
 mod report;
 mod setup;
 mod watch;
 
+use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::path::PathBuf;
 
@@ -31,8 +35,13 @@ pub enum Step {
     Settle(Fleet),
     /// Fill one share of the accounts, keep up its load, and then read all its mail back
     Drive(drive::Options),
-    /// Print several records as one
+    /// Silence processes of this machine for a part of the run. On all machines of a site, that loses it
+    Lose(lose::Options),
+    /// Print several records as one, in JSON
     Merge {
+        /// Instead, write it to this file, packed like a driver's record
+        #[arg(long, value_name = "FILE")]
+        record: Option<PathBuf>,
         #[arg(required = true)]
         records: Vec<PathBuf>,
     },
@@ -66,7 +75,14 @@ pub async fn run(step: Step) -> anyhow::Result<bool> {
         Step::Watch(options) => return watch::run(&options).await,
         Step::Settle(fleet) => drop(recover(&fleet.open()?).await),
         Step::Drive(options) => return drive::run(&options).await,
-        Step::Merge { records } => Record::read_all(&records)?.write(std::io::stdout())?,
+        Step::Lose(options) => lose::run(&options).await?,
+        Step::Merge { record, records } => {
+            let all = Record::read_all(&records)?;
+            match record {
+                Some(path) => all.write_packed(File::create(path)?)?,
+                None => all.write(std::io::stdout())?,
+            }
+        }
         Step::Report(options) => return report::run(&options),
     }
     Ok(true)

@@ -1,47 +1,20 @@
 //! What the drivers saw. A record holds only counts, so merging loses nothing, in any order.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::path::PathBuf;
 use std::str::FromStr;
-use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
+use tokio::time::error::Elapsed;
 
-const TICKS_A_MS: u32 = 10;
+use super::histogram::Histogram;
+use crate::mixes::mailbox::Missing;
 
-/// How often each wait came, in ticks. A wait is rounded up to two significant digits.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Histogram(BTreeMap<u32, u64>);
-
-impl Histogram {
-    pub fn add(&mut self, wait: Duration) {
-        let ticks = (wait * TICKS_A_MS).as_micros().div_ceil(1000).max(1) as u32;
-        let step = 10_u32.pow(ticks.ilog10().saturating_sub(1));
-        *self.0.entry(ticks.next_multiple_of(step)).or_default() += 1;
-    }
-
-    pub fn merge(&mut self, other: &Self) {
-        for (&ticks, count) in &other.0 {
-            *self.0.entry(ticks).or_default() += count;
-        }
-    }
-
-    pub fn count(&self) -> u64 {
-        self.0.values().sum()
-    }
-
-    /// By nearest rank. With no waits it is NaN.
-    pub fn quantile_ms(&self, fraction: f64) -> f64 {
-        let (rank, mut seen) = ((fraction * self.count() as f64).ceil() as u64, 0);
-        let reached = self.0.iter().find(|(_, count)| {
-            seen += **count;
-            seen >= rank
-        });
-        reached.map_or(f64::NAN, |it| f64::from(*it.0) / f64::from(TICKS_A_MS))
-    }
-}
+/// A driver has time for this: its load has ended.
+const PACKING_LEVEL: i32 = 19;
 
 /// Nodes that will have a fault together.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -92,6 +65,8 @@ pub enum Work {
     Other,
     /// Its node had too much under way. It has no wait.
     Unsent,
+    /// Its answer was wrong, or never came.
+    Failed,
 }
 
 /// The groups of two of a user's nodes.
@@ -124,12 +99,32 @@ impl Slice {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Outcome {
     pub late_seconds: u64,
-    pub retries: u64,
+    /// Those during the load, by their reason.
+    pub retries: BTreeMap<String, u64>,
     pub idlers: u64,
     pub messages_read_back: u64,
-    /// Wrong answers, lost mail, and operations that never succeeded.
-    pub failures: u64,
-    pub first_failures: Vec<String>,
+    /// By their kind, and then by operation.
+    pub failures: BTreeMap<Failure, BTreeMap<String, u64>>,
+    /// The first few of each kind.
+    pub first_failures: BTreeMap<Failure, Vec<String>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Failure {
+    /// An answer lacked mail that had been saved.
+    Lost,
+    Wrong,
+    TimedOut,
+}
+
+impl Failure {
+    pub fn of(error: &anyhow::Error) -> Self {
+        match error.root_cause() {
+            cause if cause.is::<Missing>() => Self::Lost,
+            cause if cause.is::<Elapsed>() => Self::TimedOut,
+            _ => Self::Wrong,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -154,7 +149,7 @@ impl Record {
         let mut all: Option<Self> = None;
         for path in paths {
             let mut take_in = || {
-                let one: Self = serde_json::from_slice(&std::fs::read(path)?)?;
+                let one: Self = serde_json::from_slice(&zstd::decode_all(File::open(path)?)?)?;
                 (all.get_or_insert_with(|| Self::new(one.run.clone()))).merge(one)
             };
             take_in().with_context(|| format!("cannot use {}", path.display()))?;
@@ -166,6 +161,13 @@ impl Record {
         let mut to = BufWriter::new(to);
         serde_json::to_writer(&mut to, self)?;
         Ok(to.flush()?)
+    }
+
+    /// As [`Self::read_all`] takes it.
+    pub fn write_packed(&self, to: impl Write) -> anyhow::Result<()> {
+        let mut packer = zstd::Encoder::new(to, PACKING_LEVEL)?;
+        self.write(&mut packer)?;
+        Ok(packer.finish().map(drop)?)
     }
 
     fn merge(&mut self, other: Self) -> anyhow::Result<()> {
@@ -186,8 +188,8 @@ mod tests {
     use rand::{RngExt, SeedableRng};
     use rand_chacha::ChaCha8Rng;
 
+    use super::super::histogram::tests::some_wait;
     use super::*;
-    use crate::load::Latencies;
 
     fn record_of(shares: &[u32], start_at: u32) -> Record {
         let mut record = Record::new(Run {
@@ -198,10 +200,6 @@ mod tests {
         });
         (record.outcomes).extend(shares.iter().map(|&it| (it, Outcome::default())));
         record
-    }
-
-    fn some_wait(random: &mut ChaCha8Rng) -> Duration {
-        Duration::from_micros(10_f64.powf(random.random_range(3.0..7.0)) as u64)
     }
 
     #[test]
@@ -219,23 +217,46 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let paths = [1, 0].map(|share: usize| {
             let path = folder.path().join(share.to_string());
-            (parts[share].write(std::fs::File::create(&path).unwrap())).unwrap();
+            (parts[share].write_packed(File::create(&path).unwrap())).unwrap();
             path
         });
         assert_eq!(Record::read_all(&paths).unwrap(), whole);
     }
 
     #[test]
-    fn a_quantile_is_never_flattering_and_at_most_a_tenth_too_high() {
-        let random = &mut ChaCha8Rng::seed_from_u64(2);
-        let waits = Vec::from_iter((0..1000).map(|_| some_wait(random)));
-        let mut histogram = Histogram::default();
-        waits.iter().for_each(|&it| histogram.add(it));
-        let exact = Latencies::new(waits);
-        for fraction in (1..=100).map(|it| f64::from(it) / 100.0) {
-            let ratio = histogram.quantile_ms(fraction) / exact.quantile(fraction);
-            assert!((0.999_999..=1.1).contains(&ratio), "{fraction}: {ratio}");
+    fn five_minutes_of_150_drivers_fit_in_64_mib() {
+        let (random, mut record) = (&mut ChaCha8Rng::seed_from_u64(2), record_of(&[0], 0));
+        record
+            .slices
+            .resize(10 * SLICES_A_SECOND as usize, Slice::default());
+        for slice in &mut record.slices {
+            for _ in 0..1770 / SLICES_A_SECOND {
+                let [entry, home] = [(); 2].map(|()| random.random_ratio(1, 3).then_some(0));
+                let work = [Work::Save, Work::Open, Work::Other][random.random_range(0..3)];
+                (slice.waits((Route { entry, home }, work))).add(some_wait(random));
+            }
         }
+        let mut ten_seconds = Vec::new();
+        record.write_packed(&mut ten_seconds).unwrap();
+        assert!(
+            ten_seconds.len() * 30 * 150 < 64 << 20,
+            "{}",
+            ten_seconds.len()
+        );
+    }
+
+    #[tokio::test]
+    async fn failures_are_told_apart_by_their_cause() {
+        let silence = tokio::time::timeout(Default::default(), std::future::pending::<()>());
+        let errors = [
+            anyhow::Error::from(silence.await.unwrap_err()),
+            Missing("it is gone".into()).into(),
+            anyhow::anyhow!("wrong bytes"),
+        ];
+        assert_eq!(
+            errors.map(|it| Failure::of(&it.context("Open"))),
+            [Failure::TimedOut, Failure::Lost, Failure::Wrong]
+        );
     }
 
     #[test]

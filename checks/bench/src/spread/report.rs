@@ -1,11 +1,13 @@
 //! The figures of a whole run, from the records of all its drivers.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 
-use super::record::{Histogram, Outcome, Record, Route, Run, SLICES_A_SECOND, Slice, Work};
+use super::histogram::Histogram;
+use super::record::{Failure, Outcome, Record, Route, Run, SLICES_A_SECOND, Slice, Work};
 
 const SENT: [Work; 3] = [Work::Save, Work::Open, Work::Other];
 
@@ -56,9 +58,10 @@ impl<'a> Window<'a> {
         };
         let sent = waits(slices, &SENT, &|_| true).count();
         format!(
-            "{:>8} {:>7} {:>11} {:>13} {:>13} {:>8}",
+            "{:>8} {:>7} {:>7} {:>11} {:>13} {:>13} {:>8}",
             sent * u64::from(SLICES_A_SECOND) / slices.len() as u64,
             waits(slices, &[Work::Unsent], &|_| true).count(),
+            waits(slices, &[Work::Failed], &|_| true).count(),
             pair(slices, &is_spared, 0.5),
             pair(slices, &is_spared, 0.99),
             (self.group).map_or("-".into(), |_| pair(&slices[grace..], &is_affected, 0.99)),
@@ -81,7 +84,9 @@ fn waits(slices: &[Slice], works: &[Work], is_wanted: &dyn Fn(Route) -> bool) ->
 pub fn run(options: &Options) -> anyhow::Result<bool> {
     let record = Record::read_all(&options.records)?;
     let whole = (options.windows.is_empty()).then(|| format!("all:0:{}", record.run.seconds));
-    println!("ms, save/open   ops/s  unsent         p50           p99  affected p99  longest");
+    println!(
+        "ms, save/open   ops/s  unsent  failed         p50           p99  affected p99  longest"
+    );
     for text in options.windows.iter().chain(&whole) {
         let window =
             Window::parse(text, &record.run).with_context(|| format!("--window {text}"))?;
@@ -101,18 +106,38 @@ pub fn run(options: &Options) -> anyhow::Result<bool> {
     Ok(print_verdict(&record))
 }
 
+fn print_counts<'a>(title: &str, of_drivers: impl Iterator<Item = &'a BTreeMap<String, u64>>) {
+    let mut sums = BTreeMap::<_, u64>::new();
+    for (name, count) in of_drivers.flatten() {
+        *sums.entry(name).or_default() += count;
+    }
+    println!("{} {title}", sums.values().sum::<u64>());
+    for (name, count) in sums {
+        println!("{count:12} {name}");
+    }
+}
+
 fn print_verdict(record: &Record) -> bool {
     let sum = |count: fn(&Outcome) -> u64| record.outcomes.values().map(count).sum::<u64>();
     println!(
-        "{} retries, {} failures, {} messages read back, {} idlers up to date",
-        sum(|it| it.retries),
-        sum(|it| it.failures),
+        "{} messages read back, {} idlers up to date",
         sum(|it| it.messages_read_back),
         sum(|it| it.idlers),
     );
+    let outcomes = || record.outcomes.values();
+    print_counts("retries", outcomes().map(|it| &it.retries));
+    for (title, kind) in [
+        ("answers without saved mail", Failure::Lost),
+        ("other wrong answers", Failure::Wrong),
+        ("time-outs", Failure::TimedOut),
+    ] {
+        print_counts(title, outcomes().filter_map(|it| it.failures.get(&kind)));
+    }
     let problem = |share| match record.outcomes.get(&share) {
         None => Some(format!("share {share} has no record")),
-        Some(it) if it.failures > 0 => Some(format!("share {share}: {:?}", it.first_failures)),
+        Some(it) if !it.failures.is_empty() => {
+            Some(format!("share {share}: {:?}", it.first_failures))
+        }
         Some(it) if it.late_seconds > 0 => {
             Some(format!("share {share} began {} s late", it.late_seconds))
         }

@@ -24,7 +24,7 @@ pub struct Options {
     /// The server's program [default: `candor`, beside this one]
     #[arg(long)]
     candor: Option<PathBuf>,
-    /// For `candor init`: the hosts with their racks, --etcd, --data-dir, --lmtp-networks and so on
+    /// For `candor init`: the hosts with their racks and sites, --etcd, --data-dir, --lmtp-networks and so on
     #[arg(last = true, required = true)]
     init: Vec<String>,
 }

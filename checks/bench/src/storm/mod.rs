@@ -3,6 +3,7 @@
 //! Node 1 is the victim, and is active for the four databases that it damages. Node 2 is always
 //! healthy, and is active for the other two, so its own log competes with the patches that it sends.
 
+mod aims;
 mod report;
 mod traffic;
 mod watch;
@@ -52,15 +53,22 @@ enum Variant {
     Capped,
     /// As capped, with repair's pacing off
     Unpaced,
+    /// Two disks lose the pages, and every disk has a limit on its I/Os. Repair may use every source
+    ScarceIos,
+    /// As capped, but repair may use every source
+    ScarceLink,
 }
 
 #[derive(clap::Args)]
 pub struct Options {
-    #[arg(long)]
+    #[arg(long, default_value = "scarce-ios")]
     variant: Variant,
     /// How many pages to lose, at least
     #[arg(long, default_value_t = 40_000, value_parser = clap::value_parser!(u64).range(1000..))]
     pages: u64,
+    /// What each disk can do in the variant scarce-ios
+    #[arg(long, default_value_t = 2000)]
+    ios_per_second: u32,
     /// Write latency, lag and damage over time to this file
     #[arg(long)]
     csv: Option<PathBuf>,
@@ -73,11 +81,16 @@ pub struct Options {
 
 impl Variant {
     fn is_capped(self) -> bool {
-        matches!(self, Self::Capped | Self::Unpaced)
+        matches!(self, Self::Capped | Self::Unpaced | Self::ScarceLink)
+    }
+
+    /// It is held to the stricter limits of [`aims`], against a control with the same rush of readers.
+    fn has_aims(self) -> bool {
+        matches!(self, Self::ScarceIos | Self::ScarceLink)
     }
 
     fn lying_nodes(self) -> &'static [u32] {
-        match self.is_capped() {
+        match self.is_capped() || self == Self::ScarceIos {
             true => &[VICTIM, THIRD],
             false => &[VICTIM],
         }
@@ -117,10 +130,19 @@ async fn measure(options: &Options) -> anyhow::Result<Run> {
     sleep(SETTLE).await;
 
     eprintln!("measuring the quiet phase");
+    let control = match options.variant.has_aims() {
+        true => Some(traffic.prepare_rush(traffic.victims_mail()).await?),
+        false => None,
+    };
+    limit_ios(&cluster, options.variant, options.ios_per_second).await?;
     let watch = Watch::start(&cluster);
-    let quiet_from = Instant::now();
+    let (quiet_from, read_before) = (Instant::now(), bytes_read(&cluster));
+    let control = control.map(|rush| traffic.start_rush(rush));
     sleep(QUIET).await;
     let quiet = quiet_from..Instant::now();
+    let read_when_quiet = bytes_read(&cluster) - read_before;
+    drop(control);
+    limit_ios(&cluster, options.variant, 0).await?;
 
     eprintln!("filling the faulty cache");
     let liars = options.variant.lying_nodes().iter();
@@ -147,7 +169,8 @@ async fn measure(options: &Options) -> anyhow::Result<Run> {
 
     let lose = json!({"action": "lose-cache"});
     try_join_all(liars.iter().map(|liar| liar.fault(lose.clone()))).await?;
-    let lost_at = Instant::now();
+    limit_ios(&cluster, options.variant, options.ios_per_second).await?;
+    let (lost_at, read_before) = (Instant::now(), bytes_read(&cluster));
     let ledgers = try_join_all(liars.iter().map(|liar| liar.ledger())).await?;
     let rush = traffic.start_rush(rush);
     let lost: Vec<_> = ledgers.iter().map(|it| it.damaged_pages).collect();
@@ -170,12 +193,14 @@ async fn measure(options: &Options) -> anyhow::Result<Run> {
         }
     };
     let storm = lost_at..Instant::now();
+    let read_in_storm = bytes_read(&cluster) - read_before;
     let load_average = std::fs::read_to_string("/proc/loadavg").unwrap_or_default();
     sleep(SETTLE).await;
     drop((everyday, rush));
     let (samples, lags) = (traffic.load.take_samples().await, watch.finish().await?);
 
     eprintln!("verifying");
+    limit_ios(&cluster, options.variant, 0).await?;
     let verify = (0..DATABASES).map(|database| cluster.admin(VICTIM).verify(database));
     Ok(Run {
         verified: match is_repaired {
@@ -193,6 +218,8 @@ async fn measure(options: &Options) -> anyhow::Result<Run> {
         repair_limit,
         samples,
         lags,
+        read_when_quiet,
+        read_in_storm,
         damage,
         before,
         after,
@@ -208,13 +235,28 @@ async fn start_cluster(options: &Options) -> anyhow::Result<Cluster> {
         let bottleneck = Bottleneck::new(CAP_BYTES_A_SECOND, CAP_BUFFER);
         (cluster.cap_egress(SOURCE, &bottleneck, port + PROXY_PORT_OFFSET)).await?;
     }
-    let settings =
-        json!({"log_rebuilds": variant == Variant::All, "paced": variant != Variant::Unpaced});
+    let uses_log = variant == Variant::All || variant.has_aims();
+    let settings = json!({"log_rebuilds": uses_log, "paced": variant != Variant::Unpaced});
     for node in &cluster.nodes {
         cluster.admin(node.id).set_repair(settings.clone()).await?;
     }
     cluster.place_actives(active_for).await?;
     Ok(cluster)
+}
+
+/// Zero lifts the limit.
+async fn limit_ios(cluster: &Cluster, variant: Variant, ios_per_second: u32) -> anyhow::Result<()> {
+    let order = json!({"action": "slow", "ios_per_second": ios_per_second});
+    for node in (cluster.nodes.iter()).filter(|_| variant == Variant::ScarceIos) {
+        cluster.admin(node.id).fault(order.clone()).await?;
+    }
+    Ok(())
+}
+
+/// By all nodes. NaN, which is within no limit, if they run on other machines.
+fn bytes_read(cluster: &Cluster) -> f64 {
+    let nodes = cluster.nodes.iter();
+    (nodes.map(|it| it.bytes_read().map_or(f64::NAN, |bytes| bytes as f64))).sum()
 }
 
 async fn checkpoint(cluster: &Cluster) -> anyhow::Result<()> {

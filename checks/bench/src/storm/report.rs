@@ -33,6 +33,9 @@ pub(super) struct Run {
     pub repair_limit: Duration,
     pub samples: Vec<Sample>,
     pub lags: Vec<Lag>,
+    /// Bytes, by all nodes from their disks.
+    pub read_when_quiet: f64,
+    pub read_in_storm: f64,
     /// Damaged pages by the ledger of each node that lied, the victim first.
     pub damage: Vec<(Instant, Vec<u64>)>,
     pub before: Status,
@@ -42,7 +45,7 @@ pub(super) struct Run {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Class {
+pub(super) enum Class {
     /// Of mail that the fault swallowed. In doubt a read is `OtherRead`, which has the lower limit.
     AffectedRead,
     /// Of older mail, in a mailbox whose index may be lost too.
@@ -55,17 +58,22 @@ enum Class {
     DeliveryElsewhere,
 }
 
-struct Classed<'a>(Vec<(Class, &'a Sample)>);
+pub(super) struct Classed<'a>(Vec<(Class, &'a Sample)>);
 
 impl Classed<'_> {
     fn latencies(&self, class: Class, during: &Range<Instant>) -> Latencies {
-        let wanted = (self.0.iter()).filter(|it| it.0 == class && during.contains(&it.1.intended));
+        self.latencies_of(&[class], during)
+    }
+
+    pub fn latencies_of(&self, classes: &[Class], during: &Range<Instant>) -> Latencies {
+        let wanted =
+            (self.0.iter()).filter(|it| classes.contains(&it.0) && during.contains(&it.1.intended));
         Latencies::of(wanted.map(|it| it.1))
     }
 }
 
 impl Run {
-    fn classed(&self) -> Classed<'_> {
+    pub fn classed(&self) -> Classed<'_> {
         let swallowed = self.samples.iter().filter(|sample| {
             sample.operation == Operation::Deliver
                 && self.swallowed.contains(&sample.intended)
@@ -91,7 +99,7 @@ impl Run {
         self.lags.iter().filter(|lag| during.contains(&lag.at))
     }
 
-    fn worst_lag(&self, during: &Range<Instant>) -> Option<u64> {
+    pub fn worst_lag(&self, during: &Range<Instant>) -> Option<u64> {
         self.lags(during).map(|lag| lag.ms).max()
     }
 
@@ -211,7 +219,10 @@ impl Run {
             println!("at {at:.1} s, {:?}: {error:?}", sample.operation);
         }
         let word = |passes| if passes { "PASS" } else { "MISS" };
-        let checks = [self.latency_checks(), self.cluster_checks()].concat();
+        let mut checks = [self.latency_checks(), self.cluster_checks()].concat();
+        if self.variant.has_aims() {
+            checks.extend(self.aim_checks());
+        }
         for (passes, text) in &checks {
             println!("{} {text}", word(*passes));
         }

@@ -159,6 +159,13 @@ impl Traffic {
         Ok(users().flat_map(of).collect())
     }
 
+    /// All that has been saved for the users whom a storm strikes.
+    pub fn victims_mail(&self) -> Vec<(UserId, u32)> {
+        let victims = recipients().filter(|user| STORM_DATABASES.contains(&self.databases[user.0]));
+        let of = |user| (1..=self.load.saved(user)).map(move |number| (user, number));
+        victims.flat_map(of).collect()
+    }
+
     /// No message is asked for twice until all have been, so one reader spares the next no repair.
     pub async fn prepare_rush(&self, mut mail: Vec<(UserId, u32)>) -> anyhow::Result<Rush> {
         ensure!(!mail.is_empty(), "no mail was saved during the fault");

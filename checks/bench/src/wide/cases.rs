@@ -10,6 +10,8 @@ const PIPELINED_COMMANDS: u32 = 100;
 pub enum Timed {
     /// Sent at once.
     Commands(Vec<String>),
+    /// Each is sent when the one before has been answered.
+    InTurn(Vec<String>),
     /// With an attachment of so many bytes.
     Append(usize),
     Delivery(usize),
@@ -239,8 +241,17 @@ impl Cases {
             format!(r"UID STORE {it} +FLAGS.SILENT (\Draft)")
         })
         .between(&[], &[r"STORE 1:* -FLAGS.SILENT (\Draft)"]);
-        self.push("append", Timed::Append(0))
-            .between(&["CREATE a"], &["DELETE a"]);
+        let small = (0..PIPELINED_COMMANDS).map(|it| mail::appended(0, it, 0));
+        let each = Vec::from_iter(small.clone().map(|it| format!("APPEND a{it}")));
+        let together = format!("APPEND a{}", String::from_iter(small));
+        for (name, timed) in [
+            ("append", Timed::Append(0)),
+            ("append 100 at once", Timed::Commands(vec![together])),
+            ("append 100 in turn", Timed::InTurn(each.clone())),
+            ("pipeline append", Timed::Commands(each)),
+        ] {
+            self.push(name, timed).between(&["CREATE a"], &["DELETE a"]);
+        }
     }
 
     fn folders(&mut self) {
@@ -248,6 +259,7 @@ impl Cases {
             "LIST \"\" *",
             "LIST \"\" %",
             "LIST \"\" p7/%",
+            "LIST \"\" p7/c9",
             "LSUB \"\" *",
         ]);
         self.named(

@@ -239,6 +239,15 @@ impl Bench {
                 self.time(session.exchange(&request(all), all.len()))
                     .await?
             }
+            Timed::InTurn(all) => {
+                self.time(async {
+                    for command in all {
+                        session.run(&[command]).await?;
+                    }
+                    Ok(())
+                })
+                .await?
+            }
             Timed::Append(bytes) => {
                 let append = request(&[format!("APPEND a{}", mail::appended(seed, 1, *bytes))]);
                 self.time(session.exchange(&append, 1)).await?

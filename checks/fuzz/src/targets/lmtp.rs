@@ -73,14 +73,14 @@ fn follow(input: &[u8], replies: &str) -> Inboxes {
         ) {
             ("221" | "421", _) => break,
             ("250", Some("mail")) => recipients.clear(),
-            ("250", Some("rcpt")) => recipients.push(recipient(&command)),
+            ("250", Some("rcpt")) => recipients.push(command.into_owned()),
             ("354", _) => {
                 let Some(message) = take_message(&mut rest) else {
                     break;
                 };
                 let mut is_saved = || codes.next().expect("a recipient has no reply") == "250";
-                for (account, _) in BTreeSet::from_iter(recipients.drain(..).filter(|_| is_saved()))
-                {
+                let served = recipients.drain(..).filter(|_| is_saved());
+                for (account, _) in BTreeSet::from_iter(served.map(|it| recipient(&it))) {
                     saved.entry(account).or_default().push(message.clone());
                 }
             }

@@ -9,7 +9,7 @@ use candor_store::{Epoch, Lsn, Position, Run};
 
 use super::{ACKER, ACTIVE, Fate, MAX_FORGETFUL, MAX_RECORDS, Mutation, NODES, ThreeDisks, World};
 
-const EPOCH: Epoch = Epoch(1);
+pub(crate) const EPOCH: Epoch = Epoch(1);
 const RECORD_BYTES: u64 = 1000;
 const FIRST_INSTANCE: InstanceId = InstanceId(0);
 const LATER_INSTANCE: InstanceId = InstanceId(1);
@@ -27,16 +27,20 @@ pub(super) struct Worst {
 #[derive(Default)]
 pub struct Verdicts(Mutex<HashMap<World, Worst>>);
 
-fn id(node: usize) -> NodeId {
+pub(crate) fn id(node: usize) -> NodeId {
     NodeId(node as u32)
 }
 
 /// Every copy has the log before the first record.
-fn position(records: u8) -> Position {
+pub(crate) fn position(records: u8) -> Position {
     Position::START + RECORD_BYTES * (1 + u64::from(records))
 }
 
-fn noted(records: u8) -> NotedCommit {
+pub(crate) fn records_in(chain: &[Run]) -> Option<u8> {
+    Some(((chain.last()?.end - position(0)) / RECORD_BYTES) as u8)
+}
+
+pub(crate) fn noted(records: u8) -> NotedCommit {
     NotedCommit {
         position: position(records),
         ..NotedCommit::default()
@@ -58,7 +62,7 @@ impl World {
             let mut others =
                 Vec::from_iter((0..log.max(self.held[node].min(1))).map(Fate::Forgets));
             others.extend((has_copy && node != ACTIVE).then_some(Fate::KeepsRunning));
-            let is_missed = has_copy || self.held[node] != 0;
+            let is_missed = has_copy || self.held[node] != 0 || self.kept_commits[node] != 0;
             others.extend((is_missed && node != ACKER).then_some(Fate::StaysDown));
             for (mut fates, forgetful) in all.clone() {
                 for &fate in &others {
@@ -97,6 +101,7 @@ impl World {
     fn standing(&self, node: usize, fate: Fate) -> Standing {
         let log = match fate {
             Fate::Forgets(left) => left,
+            Fate::CopyForgets => 0,
             _ => self.logs[node],
         };
         let is_running = fate == Fate::KeepsRunning;
@@ -120,9 +125,9 @@ impl World {
     }
 
     fn holding(&self, node: usize, fate: Fate) -> Holding {
-        let held = match fate {
-            Fate::Forgets(_) => 0,
-            _ => self.held[node],
+        let (held, kept_commit) = match fate {
+            Fate::Forgets(_) => (0, 0),
+            _ => (self.held[node], self.kept_commits[node]),
         };
         let run = |index: u8| Run {
             epoch: EPOCH,
@@ -135,8 +140,9 @@ impl World {
             runs: records.map(run).collect(),
             commits: vec![Lsn {
                 epoch: EPOCH,
-                position: position(self.commit_carried_by(held)),
+                position: position(self.commit_carried_by(held).max(kept_commit)),
             }],
+            ..Holding::default()
         }
     }
 }
@@ -149,6 +155,7 @@ impl ThreeDisks {
             proposal: None,
             swaps: 0,
             is_thin: false,
+            has_dropped_log: false,
             ..*world
         };
         let verdicts = || self.verdicts.0.lock().expect("no holder panics");
@@ -181,9 +188,13 @@ impl ThreeDisks {
         let copies = Heard::from_iter(copies.map(|it| (id(it), world.standing(it, fates[it]))));
         let judge = |asks_all: bool| {
             let asks_all = asks_all && !self.has(Mutation::OnlyNamedNodesAreAsked);
-            let asked = up().filter(|&it| asks_all || it == ACKER || world.stored.names(it));
-            let stand_ins =
-                Holdings::from_iter(asked.map(|it| (id(it), world.holding(it, fates[it]))));
+            let asked = up()
+                .filter(|&it| asks_all || [ACTIVE, ACKER].contains(&it) || world.stored.names(it));
+            let holding = |node| match node == ACKER && self.has(Mutation::AckersFilesAreNotHeard) {
+                true => Holding::default(),
+                false => world.holding(node, fates[node]),
+            };
+            let stand_ins = Holdings::from_iter(asked.map(|it| (id(it), holding(it))));
             let fenced = Fenced {
                 was_restored: false,
                 removed_nodes: &removed_nodes,
@@ -195,6 +206,7 @@ impl ThreeDisks {
                 copies: &copies,
                 stand_ins: &stand_ins,
                 votes: Tally::default(),
+                is_left_alone: false,
                 force: None,
                 fenced: Some(fenced).filter(|_| !self.has(Mutation::SilentStandInIsSkipped)),
             };
@@ -204,7 +216,6 @@ impl ThreeDisks {
             Err(waiting) if waiting.reason == WaitReason::LostLog => judge(true),
             verdict => verdict,
         };
-        let end = verdict.ok().and_then(|it| Some(it.chain.last()?.end));
-        end.map(|it| ((it - position(0)) / RECORD_BYTES) as u8)
+        records_in(&verdict.ok()?.chain)
     }
 }

@@ -5,7 +5,8 @@
 //! forget. The activation is judged by the product's `Evidence::judge`. The active's side is restated
 //! from `active::third_disk` in `replica`, and a stand-in's from `stand_in`.
 
-mod activation;
+pub(crate) mod activation;
+mod sites;
 
 use stateright::{Model, Property};
 
@@ -13,12 +14,14 @@ pub const NO_SILENT_LOSS: &str = "no activation goes on without mail that was co
 pub const NO_OPERATOR: &str = "mail that was on three disks comes back by itself when two forget";
 pub const POWER_CUT_IS_HARMLESS: &str = "honest disks never make the database wait";
 pub const NO_WAIT_FOR_STAND_INS: &str = "ackers that kept running need no stand-in";
+pub const SITE_MAY_BE_LOST: &str = "confirmed mail is on a disk outside each site";
+pub const THREE_COPIES_FORGET: &str = "mail that all three copies forget is kept or waited for";
 
 const NODES: usize = 5;
 const MAX_RECORDS: usize = 3;
 const MAX_FORGETFUL: u8 = 2;
-const ACTIVE: usize = 0;
-const ACKER: usize = 1;
+pub const ACTIVE: usize = 0;
+pub const ACKER: usize = 1;
 /// The third copy is here until it moves to [`SPARE`].
 const THIRD: usize = 2;
 const STAND_IN: usize = 3;
@@ -46,6 +49,24 @@ pub enum Mutation {
     SilentStandInIsSkipped,
     /// Nodes that the record does not name are never asked.
     OnlyNamedNodesAreAsked,
+    /// Three disks will do, though they are in one site.
+    OneSiteWillDo,
+    /// With no disk of another site in reach, the coordinator's note will do.
+    NoteStandsForSecondSite,
+    /// A reply needs no file outside the copies' folders.
+    CopiesAreEnough,
+    /// A stand-in keeps no commit position when it drops records.
+    ReleaseWithoutPosition,
+    /// The active's node saves each record's position in place of the record.
+    OwnFilesHaveOnlyPosition,
+    /// What the first acker's node saves outside its copy counts as a third disk.
+    AckersFilesAreAThirdDisk,
+    /// An activation hears the files of the active's node and the stand-ins, and no acker's.
+    AckersFilesAreNotHeard,
+    /// A full stand-in drops its oldest records, though another node could take the new ones.
+    EvictBesideRoom,
+    /// A node that the record does not name saves the records, and no named one their position.
+    OverflowWithoutPosition,
 }
 
 pub struct ThreeDisks {
@@ -54,6 +75,13 @@ pub struct ThreeDisks {
     pub swaps: u8,
     pub moves_a_copy: bool,
     pub restores_coordinator: bool,
+    /// A full stand-in may leave the records to a node that the record does not name.
+    pub overflows: bool,
+    /// Each node's site. All the same, in a cluster without sites.
+    pub sites: [u8; NODES],
+    /// The copy's node whose own files work: [`ACTIVE`] or [`ACKER`]. Without one, those files and
+    /// the kept positions are left out, which keeps the search small.
+    pub node_with_files: Option<usize>,
     pub mutation: Option<Mutation>,
     pub verdicts: activation::Verdicts,
 }
@@ -91,6 +119,8 @@ pub enum Fate {
     StaysDown,
     /// It restarts with so many records in its copy, and none as a stand-in.
     Forgets(u8),
+    /// It restarts with no record in its copy, but with the files outside that.
+    CopyForgets,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -105,6 +135,8 @@ pub struct World {
     logs: [u8; NODES],
     /// One bit for each record that a node has synced as a stand-in.
     held: [u8; NODES],
+    /// The commit position that it saved when it last dropped some.
+    kept_commits: [u8; NODES],
     /// As the active knows it, and the swap that it has not heard the end of.
     record: Record,
     proposal: Option<Record>,
@@ -115,6 +147,8 @@ pub struct World {
     forgetful: u8,
     /// Some committed record is on only two disks, by the rule.
     is_thin: bool,
+    /// A stand-in has run out of room, in a cluster with sites. The status then promises nothing.
+    has_dropped_log: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -124,11 +158,13 @@ pub enum Step {
     SyncCopy(usize),
     SaveAsStandIn(usize, u8),
     Release(usize),
+    /// Only a copy's own node does that freely. A stand-in does once no node has room.
     Evict(usize),
     StandInForgets(usize),
     Secure(usize),
     CommitWithoutThirdDisk,
     Note,
+    Overflow,
     ToggleAcker,
     ToggleStandIn(usize),
     FinishMove,
@@ -142,10 +178,6 @@ fn bits_below(position: u8) -> u8 {
 }
 
 impl World {
-    fn paired(&self) -> u8 {
-        self.logs[ACTIVE]
-    }
-
     fn propose(&mut self, mut next: Record, has_leaver: bool) {
         if has_leaver {
             next.commit_at_drop = self.committed;
@@ -168,7 +200,7 @@ impl ThreeDisks {
     /// How far that node's disk can secure the log.
     fn third_disk_holds(&self, world: &World, node: usize) -> u8 {
         let (held, mut holds) = (world.held[node], 0);
-        if self.counts(world, |it| it.names(node)) {
+        if self.counts(world, |it| it.names(node)) || node == ACKER {
             holds = match self.has(Mutation::StandInSkipsRecords) {
                 true => 8 - held.leading_zeros() as u8,
                 false => (held | bits_below(world.secured)).trailing_ones() as u8,
@@ -178,6 +210,16 @@ impl ThreeDisks {
             true => holds.max(world.logs[node]),
             false => holds,
         }
+    }
+
+    /// How far some file outside the copies' folders can secure the log.
+    fn in_file_apart(&self, world: &World) -> u8 {
+        if self.node_with_files.is_none() || self.has(Mutation::CopiesAreEnough) {
+            return u8::MAX;
+        }
+        let counts = |&node: &usize| node <= ACKER || self.counts(world, |it| it.names(node));
+        let holds = |node: usize| (world.held[node] | bits_below(world.secured)).trailing_ones();
+        (0..NODES).filter(counts).map(holds).fold(0, u32::max) as u8
     }
 
     fn take(&self, world: &mut World, step: Step) {
@@ -193,43 +235,66 @@ impl ThreeDisks {
                 world.logs[ACKER] += 1;
             }
             Step::SyncCopy(node) => world.logs[node] += 1,
+            Step::SaveAsStandIn(ACTIVE, index) if self.has(Mutation::OwnFilesHaveOnlyPosition) => {
+                world.kept_commits[ACTIVE] = index + 1;
+            }
             Step::SaveAsStandIn(node, index) => world.held[node] |= 1 << index,
             Step::Release(node) => {
-                let on_third = match self.has(Mutation::ReleaseOnTwoCopies) {
+                let on_third = match self.has(Mutation::ReleaseOnTwoCopies) || node <= ACKER {
                     true => world.committed,
                     false if self.counts(world, |it| it.has_acker(record.third_copy)) => {
                         world.logs[record.third_copy]
                     }
                     false => 0,
                 };
-                world.held[node] &= !bits_below(on_third.min(world.committed));
+                let point = on_third.min(world.committed);
+                let keeps_commit =
+                    self.node_with_files.is_some() && !self.has(Mutation::ReleaseWithoutPosition);
+                if keeps_commit && world.held[node] & bits_below(point) != 0 {
+                    world.kept_commits[node] = point;
+                }
+                world.held[node] &= !bits_below(point);
             }
             Step::Evict(node) => {
                 let gone = match self.has(Mutation::EvictWithoutTrace) {
                     true => world.written,
                     false => world.commit_carried_by(world.held[node]),
                 };
-                world.is_thin |= world.held[node] & bits_below(gone) != 0;
+                let has_no_room = node > ACKER && !self.has(Mutation::EvictBesideRoom);
+                world.is_thin |= has_no_room && world.held[node] & bits_below(gone) != 0;
+                world.has_dropped_log |=
+                    self.has_sites() && world.held[node] & bits_below(gone) != 0;
                 world.held[node] &= !bits_below(gone);
             }
             Step::StandInForgets(node) => {
                 (world.held[node], world.forgetful) = (0, world.forgetful + 1);
+                world.kept_commits[node] = 0;
             }
             Step::Secure(node) => {
-                let on_three = self.third_disk_holds(world, node).min(world.paired());
-                world.secured = world.secured.max(on_three);
+                let on_three = self
+                    .third_disk_holds(world, node)
+                    .min(self.paired(world, step));
+                world.secured = world.secured.max(on_three.min(self.in_file_apart(world)));
                 world.committed = world.committed.max(on_three);
             }
             Step::CommitWithoutThirdDisk => {
-                let is_news = world.paired() > world.committed;
+                let paired = self.paired(world, step);
+                let is_news = paired > world.committed;
                 world.is_thin |= is_news && !self.has(Mutation::CommitOnTwoDisks);
-                world.committed = world.committed.max(world.paired());
+                world.committed = world.committed.max(paired);
                 if self.has(Mutation::TwoDisksWillDo) {
                     world.secured = world.committed;
                 }
             }
             Step::Note if self.has(Mutation::NoteAheadOfCommit) => world.noted = world.written,
             Step::Note => (world.noted, world.secured) = (world.committed, world.committed),
+            Step::Overflow => {
+                world.held[SPARE] |= bits_below(world.committed) & !bits_below(world.secured);
+                if !self.has(Mutation::OverflowWithoutPosition) {
+                    world.kept_commits[STAND_IN] = world.committed;
+                }
+                world.secured = world.committed;
+            }
             Step::ToggleAcker => {
                 next.is_third_an_acker ^= true;
                 world.propose(next, record.is_third_an_acker && keeps_commit);
@@ -271,6 +336,7 @@ impl Model for ThreeDisks {
             secured: 0,
             logs: [0; NODES],
             held: [0; NODES],
+            kept_commits: [0; NODES],
             record: Record::FIRST,
             proposal: None,
             stored: Record::FIRST,
@@ -279,6 +345,7 @@ impl Model for ThreeDisks {
             is_restored: false,
             forgetful: 0,
             is_thin: false,
+            has_dropped_log: false,
         }]
     }
 
@@ -288,10 +355,19 @@ impl Model for ThreeDisks {
         }
         steps.extend((world.written < self.records).then_some(Step::Write));
         steps.extend([Step::CommitWithoutThirdDisk, Step::Note]);
+        let may_overflow = self.overflows && self.counts(world, |it| it.names(STAND_IN));
+        steps.extend(may_overflow.then_some(Step::Overflow));
         let spare = self.moves_a_copy.then_some(SPARE);
         let copies = [ACTIVE, THIRD].into_iter().chain(spare);
         let behind = copies.filter(|&it| world.logs[it] < world.written);
         steps.extend(behind.map(Step::SyncCopy));
+        if let Some(node) = self.node_with_files {
+            let unsecured = world.secured..world.written;
+            steps.extend(unsecured.map(|index| Step::SaveAsStandIn(node, index)));
+            steps.extend([Step::Release(node), Step::Evict(node)]);
+            let is_third_disk = self.has(Mutation::AckersFilesAreAThirdDisk);
+            steps.extend(is_third_disk.then_some(Step::Secure(node)));
+        }
         let may_swap = world.proposal.is_none() && world.swaps < self.swaps;
         for node in [THIRD, STAND_IN, SPARE] {
             steps.extend([Step::Secure(node), Step::Release(node), Step::Evict(node)]);
@@ -338,12 +414,19 @@ impl Model for ThreeDisks {
             Property::always(POWER_CUT_IS_HARMLESS, |model: &Self, world: &World| {
                 model.activate(world, [Fate::Restarts; NODES]).is_some()
             }),
+            Property::always(THREE_COPIES_FORGET, |model: &Self, world: &World| {
+                let is_promised =
+                    model.node_with_files.is_some() && world.forgetful == 0 && !world.is_restored;
+                let kept = || model.activate(world, [Fate::CopyForgets; NODES]);
+                !is_promised || kept().is_none_or(|it| it >= world.secured)
+            }),
             Property::always(NO_WAIT_FOR_STAND_INS, |model: &Self, world: &World| {
                 let mut fates = [Fate::StaysDown; NODES];
                 (fates[ACKER], fates[world.stored.third_copy]) =
                     (Fate::KeepsRunning, Fate::KeepsRunning);
                 world.is_restored || model.activate(world, fates).is_some()
             }),
+            Property::always(SITE_MAY_BE_LOST, Self::outlasts_any_site),
             Property::sometimes("only a stand-in has mail", |model: &Self, world: &World| {
                 let mut fates = [Fate::Restarts; NODES];
                 (fates[ACTIVE], fates[ACKER]) = (Fate::Forgets(0), Fate::Forgets(0));

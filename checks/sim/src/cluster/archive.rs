@@ -95,7 +95,7 @@ impl Cluster {
         }
     }
 
-    /// As `Host::archived_end`. An archive that has faults tells nothing.
+    /// As `Archiving::archived_end`. An archive that has faults tells nothing.
     pub(super) fn archived_end(&self) -> Option<Lsn> {
         let archive = (self.archive.as_ref()).filter(|it| it.faults.iter().all(Option::is_none))?;
         let log = self.mail_state.committed_log();

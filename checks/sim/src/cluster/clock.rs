@@ -6,7 +6,7 @@ use candor_replica::NodeId;
 use rand::RngExt;
 
 use super::Path;
-use super::world::Cluster;
+use super::world::{Cluster, NODES};
 use crate::chance::Random;
 
 pub(super) struct Clock {
@@ -61,6 +61,16 @@ impl Cluster {
     pub fn race_clock(&mut self, node: NodeId, rate: f64) {
         self.totals.hit(Path::ClockRaced);
         self.nodes[node].clock.set_rate(self.now, rate);
+    }
+
+    /// A clock that has leapt makes log old at once, even if that would otherwise take an hour.
+    pub(super) fn zeroing_time(&self) -> Duration {
+        let has_leapt = self.count(Path::ClockJump) + self.count(Path::CalendarShifted) > 0;
+        let has_old_log = |&node: &NodeId| self.replica(node).store().has_old_log();
+        match has_leapt && NODES.iter().any(has_old_log) {
+            true => (self.swarm.zeroing_time()).max(self.swarm.ring_zeroing_time()),
+            false => self.swarm.zeroing_time(),
+        }
     }
 
     pub(super) fn calm_clock(&mut self, node: NodeId) {

@@ -28,6 +28,8 @@ const AMPLE_CAPACITY_BYTES: u64 = 1 << 40;
 pub(super) struct Device {
     pub disk: FaultyDisk<MemoryDisk>,
     pub folder: DataFolderId,
+    /// What its copy has left on another disk of the node.
+    pub old_files: Option<MemoryDisk>,
     /// What the disk held at some earlier time.
     pub backup: MemoryDisk,
     backed_up_log: Log,
@@ -36,6 +38,7 @@ pub(super) struct Device {
     backed_up_placement: Placement,
     pub memory: NodeMemory,
     backed_up_memory: NodeMemory,
+    pub do_memory_files_hang: bool,
     /// What it has saved as a third party.
     pub saved_commit: SavedCommit,
     backed_up_commit: SavedCommit,
@@ -48,6 +51,8 @@ pub(super) struct Device {
     throttle: Throttle,
     /// The files that hang, and the requests that it sits on.
     hung_files: BTreeSet<FileKind>,
+    have_own_files_hung: bool,
+    is_filled: bool,
     hung: Vec<Event>,
     pub burst: Option<Burst>,
     refuses_segments: bool,
@@ -58,12 +63,14 @@ impl Device {
         Self {
             disk: faulty(MemoryDisk::new(), random),
             folder: DataFolderId(0),
+            old_files: None,
             backup: MemoryDisk::new(),
             backed_up_log: Log::default(),
             placement: first_placement(),
             backed_up_placement: first_placement(),
             memory: NodeMemory::default(),
             backed_up_memory: NodeMemory::default(),
+            do_memory_files_hang: false,
             saved_commit: SavedCommit::default(),
             backed_up_commit: SavedCommit::default(),
             stand_in: Arc::default(),
@@ -72,6 +79,8 @@ impl Device {
             slowness: Duration::ZERO,
             throttle: Throttle::default(),
             hung_files: BTreeSet::new(),
+            have_own_files_hung: false,
+            is_filled: false,
             hung: Vec::new(),
             burst: None,
             refuses_segments: false,
@@ -97,8 +106,12 @@ impl Device {
 
     /// How long it takes to overwrite and sync one block of a node's own. `None` if the disk hangs.
     pub fn small_write_time(&self) -> Option<Duration> {
-        let hangs = self.hung_files.len() == FileKind::ALL.len();
+        let hangs = self.hung_files.len() == FileKind::ALL.len() || self.have_own_files_hung;
         (!hangs).then(|| Duration::from_micros(300) + self.slowness)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.is_filled || self.disk.space().is_some_and(|it| it.free_bytes == 0)
     }
 
     pub fn set_rates(&self, rates: FaultRates) {
@@ -209,9 +222,19 @@ impl Cluster {
         self.nodes[node].device.hung_files.insert(kind);
     }
 
+    /// Those outside the copy's folder.
+    pub fn hang_own_files(&mut self, node: NodeId) {
+        self.nodes[node].device.have_own_files_hung = true;
+    }
+
+    pub fn fill_own_files(&mut self, node: NodeId) {
+        self.nodes[node].device.is_filled = true;
+    }
+
     pub fn fill_disk(&mut self, node: NodeId) {
         self.totals.hit(Path::FullDisk);
         self.disk(node).full(true);
+        self.nodes[node].device.is_filled = true;
     }
 
     /// Gives the disk a size. Unlike [`Self::fill_disk`], overwrites go on when it is full.
@@ -279,6 +302,7 @@ impl Cluster {
             device.disk.inner().set_capacity(Some(AMPLE_CAPACITY_BYTES));
         }
         device.hung_files.clear();
+        (device.have_own_files_hung, device.is_filled) = (false, false);
         device.refuses_segments = false;
         for event in std::mem::take(&mut device.hung) {
             let delay = micros(&mut self.random, 50, 2_000);
@@ -309,12 +333,26 @@ impl Cluster {
         (self.sources).note_other_disk(node, device.backed_up_log.clone());
     }
 
-    /// The same, but the present contents become the backup.
+    /// Kills the node, and puts only its copy's folder back. Its own files may be on another disk.
+    pub fn roll_back_copy(&mut self, node: NodeId) {
+        self.replace_disk(node, self.nodes[node].device.backup.clone());
+        (self.sources).note_other_disk(node, self.nodes[node].device.backed_up_log.clone());
+    }
+
+    /// As [`Self::roll_back_disk`], but the present contents become the backup.
     pub fn exchange_disk_with_backup(&mut self, node: NodeId) {
+        self.exchange_with_backup(node, Self::roll_back_disk);
+    }
+
+    pub fn exchange_copy_with_backup(&mut self, node: NodeId) {
+        self.exchange_with_backup(node, Self::roll_back_copy);
+    }
+
+    fn exchange_with_backup(&mut self, node: NodeId, roll_back: fn(&mut Self, NodeId)) {
         self.kill(node);
         let present = self.nodes[node].device.disk.inner().clone();
         let log = self.sources.log_of(node);
-        self.roll_back_disk(node);
+        roll_back(self, node);
         let device = &mut self.nodes[node].device;
         (device.backup, device.backed_up_log) = (present, log);
     }
@@ -341,6 +379,7 @@ impl Cluster {
         let disk = &mut self.nodes[node].device.disk;
         self.totals.add_ledger(disk.ledger());
         *disk = faulty(contents, &mut self.random);
+        self.nodes[node].device.is_filled = false;
         self.sources.note_other_disk(node, Log::default());
     }
 }

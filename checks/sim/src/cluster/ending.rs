@@ -347,7 +347,7 @@ impl Cluster {
             + (RECOVERY_TIMEOUT - STRAGGLERS);
         // The last change waits this long for its checkpoint, on the slowest clock.
         self.run_for(self.swarm.config.checkpoint_interval.mul_f64(1.25));
-        let zeroing_time = self.swarm.zeroing_time().mul_f64(1.25);
+        let zeroing_time = self.zeroing_time().mul_f64(1.25);
         self.run_for(zeroing_time);
         // Old log is zeroed twice. If the second pass ends late, quiet must follow it at once.
         let second_pass_deadline = self.now + zeroing_time;

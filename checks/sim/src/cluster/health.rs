@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use candor_replica::{HealthActions, HealthMessage, Input, NodeId, PacketCounts, Symptom};
+use candor_replica::{HealthActions, HealthMessage, Input, NodeId, PacketCounts, Sites, Symptom};
 
 use super::Path;
 use super::process::Local;
@@ -36,6 +36,7 @@ impl Cluster {
             .pacer
             .health()
             .start(node, self.machines(), now);
+        (self.process(node).pacer.health()).set_sites(Sites::of(&self.node_infos()));
         self.tell(node, Duration::ZERO, Local::HealthTick);
     }
 

@@ -27,6 +27,8 @@ pub(super) struct Logs {
     pub timelines: Timelines,
     last_seen: PerNode<Option<(LogPoint, Position, Position)>>,
     is_blind: bool,
+    /// A copy may have been left alone, so a stand-in can be the second disk of a commit.
+    pub counts_stand_ins: bool,
 }
 
 impl Cluster {
@@ -47,6 +49,7 @@ impl Logs {
             timelines: Timelines::default(),
             last_seen: PerNode::default(),
             is_blind: false,
+            counts_stand_ins: false,
         }
     }
 
@@ -73,11 +76,15 @@ impl Logs {
     /// How many nodes have ever synced the committed record that ends there, in a copy or as a stand-in.
     /// `None` if this judge cannot tell.
     pub fn disks_with(&mut self, timeline: Epoch, end: Position) -> Option<usize> {
+        Some(self.holders_of(timeline, end)?.len())
+    }
+
+    pub fn holders_of(&mut self, timeline: Epoch, end: Position) -> Option<Vec<NodeId>> {
         let is_known = !self.is_blind && timeline == self.timelines.current;
         let end = *self.history.get(&end).filter(|_| is_known)?;
         let logged = self.find(end)?;
         let has_it = |&node: &NodeId| logged.synced_on[node] || logged.on_stand_in[node];
-        Some(MACHINES.into_iter().filter(has_it).count())
+        Some(MACHINES.into_iter().filter(has_it).collect())
     }
 
     pub fn committed(&self) -> Position {
@@ -209,8 +216,11 @@ impl Logs {
         while point.position > self.tip.position {
             self.history.insert(point.position, point);
             self.timelines.note_commit(point.position, now);
+            let counts_stand_ins = self.counts_stand_ins;
             let logged = self.find(point).expect("every record was seen");
-            let disks = logged.synced_on.0.iter().filter(|&&synced| synced).count();
+            let has_it =
+                |&it: &NodeId| logged.synced_on[it] || (counts_stand_ins && logged.on_stand_in[it]);
+            let disks = MACHINES.into_iter().filter(has_it).count();
             assert!(
                 disks >= 2,
                 "early commit: node {node} committed {} on {disks} disks",

@@ -10,8 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use candor_disk::MemoryDisk;
-use candor_replica::{Assignment, EpochHistory, Input, Move, NodeId, Placement};
-use candor_store::sabotage::Sabotage;
+use candor_replica::{Assignment, Input, Move, NodeId, Placement};
 use candor_store::{PageId, Position};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -313,62 +312,16 @@ impl Cluster {
         })
     }
 
-    /// Whether the node is to open a copy.
-    pub(super) fn has_copy_to_run(&self, node: NodeId) -> bool {
-        let record = self.nodes[node]
-            .process
-            .as_ref()
-            .and_then(|it| it.router.assignment());
-        !self.swarm.moves_copies
-            || self.has_files(node)
-            || self.nodes[node].device.placement.runs_on(node, record)
-    }
-
-    /// The node reads the record, and saves its placement, starts its copy or dismisses it.
-    pub(super) fn follow_record(&mut self, node: NodeId) {
+    pub(super) fn note_lost_pages(&mut self, node: NodeId) {
         if let Some(active) = self.nodes[node]
             .replica()
             .filter(|it| it.leader() == Some(node))
         {
             self.moves.lost.extend(active.unrepairable().0);
         }
-        if !self.reaches_coordinator(node) || self.random.random_bool(self.swarm.noise.coordinator)
-        {
-            return;
-        }
-        self.tell_router_of_assignment(node, Duration::ZERO);
-        let (record, is_absent) = (self.assignment().clone(), self.process(node).has_no_copy);
-        self.show_record(node, &record);
-        if is_absent {
-            if self.has_copy_to_run(node) {
-                self.process(node).has_no_copy = false;
-                self.tell(node, Duration::ZERO, Local::Open);
-            }
-            return;
-        }
-        let (placement, saved) = (record.placement(), &self.nodes[node].device.placement);
-        if placement.number >= saved.number && placement != *saved {
-            self.nodes[node].device.placement = placement.clone();
-            self.input(node, Input::PlacementSaved(placement));
-        }
-        if !record.dismisses(node, &self.nodes[node].device.placement) {
-            return;
-        }
-        let version = record.version;
-        self.input(node, Input::AssignmentSeen { version });
-        if let Some(own) =
-            (self.nodes[node].replica().filter(|it| it.is_spare())).map(|it| it.store())
-            && let Some(active) = self.nodes[record.active].replica()
-            && (active.serving().is_some() || Sabotage::DeleteOnOldRecord.is_on())
-        {
-            let is_kept = record.has_history_of(own.end())
-                && EpochHistory::of(active.store()).includes(&EpochHistory::of(own));
-            self.process(node).dismissal = Some((record, is_kept));
-            self.input(node, Input::Dismiss);
-        }
     }
 
-    /// The copy has closed.
+    /// The node has deleted its copy, if that `is_kept` by the database, or has set it aside.
     pub(super) fn remove_copy(&mut self, node: NodeId, record: &Assignment, is_kept: bool) {
         self.story(format_args!("{node} removes its copy"));
         let was_let_go = record.placement_number >= self.moves.latest.number;

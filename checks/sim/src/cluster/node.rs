@@ -24,6 +24,7 @@ pub(super) struct Node {
     pub logged_version: u64,
     /// Whether its copy lacked pages when it was last open.
     pub lacked_pages: bool,
+    pub is_draining: bool,
     /// The cluster's format level, as it knows it.
     pub level: Arc<AtomicU64>,
 }
@@ -36,6 +37,7 @@ impl Node {
             clock: Clock::new(random, swarm.clock_drift),
             logged_version: 0,
             lacked_pages: false,
+            is_draining: false,
             level: Arc::new(swarm.level.into()),
         }
     }
@@ -66,8 +68,10 @@ impl Cluster {
             node,
             number: self.random.random(),
         };
-        let desk = Desk::new(&self.nodes[node].device.stand_in, &self.swarm);
+        let desk = Desk::new(&self.nodes[node].device.stand_in, &self.swarm, self.now);
         self.nodes[node].process = Some(Process::new(run, &self.swarm, desk));
+        let memory = self.nodes[node].device.memory.clone();
+        self.process(node).voter.load(memory);
         self.break_links(node);
         self.offer_archive(node);
         self.write_commit_files(node);

@@ -23,7 +23,7 @@ impl Cluster {
             }
             Notice::HandingOver(_) => Path::HandedOverBadDisk,
             Notice::TakingOverFromSuspect(..) => Path::TakenFromSuspect,
-            Notice::TakingBack(_) => Path::TakenBack,
+            Notice::TakingBack(_) | Notice::TakingOverFromFarSite(_) => Path::TakenBack,
             Notice::CoordinatorWentBack { .. } => {
                 assert!(
                     self.count(Path::CoordinatorRestored) > 0,

@@ -38,7 +38,12 @@ impl Cluster {
             .filter(|&it| self.nodes[it].is_awake());
         let losses = awake.filter_map(|node| self.status(node)?.loss);
         let best = losses.max_by_key(|loss| (loss.answering.len(), loss.kept_epoch, loss.kept));
-        best.filter(|loss| loss.answering.len() >= 2)
+        let is_left_alone = |loss: &Loss| {
+            loss.missing
+                .iter()
+                .all(|&it| self.is_in_site_that_is_gone(it))
+        };
+        best.filter(|loss| loss.answering.len() >= 2 || is_left_alone(loss))
             .map(|loss| *loss)
     }
 
@@ -141,7 +146,12 @@ impl Cluster {
 
     pub(super) fn readable_set_aside(&self, node: NodeId) -> impl Iterator<Item = &MemoryDisk> {
         let gone = self.operator.gone.get(&node).copied();
-        self.set_aside(node).skip(gone.unwrap_or(0))
+        let entries = self.set_aside(node).skip(gone.unwrap_or(0));
+        entries.chain(&self.nodes[node].device.old_files)
+    }
+
+    pub(super) fn keep_aside(&mut self, node: NodeId, files: MemoryDisk) {
+        self.operator.set_aside.push((node, files));
     }
 
     pub(super) fn fetch_set_aside(&mut self, node: NodeId, id: ReadId, wanted: &WantedPages) {
@@ -163,7 +173,7 @@ impl Cluster {
         self.story(format_args!("{node} is set aside"));
         self.totals.hit(Path::CopySetAside);
         let files = self.disk(node).inner().clone();
-        self.operator.set_aside.push((node, files));
+        self.keep_aside(node, files);
         self.swap_disk(node, MemoryDisk::new());
         self.liars.suspect(node);
     }

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use candor_disk::{DiskError, Outcome};
 use candor_mail::{Call, Database, Output, QuarantineReport, Ticket};
-use candor_replica::{Action, Assignment, ChoreReport, CoordinatorReply, Input};
-use candor_replica::{Enrolment, Poll};
+use candor_replica::{Action, ChoreReport, CoordinatorReply, Input};
+use candor_replica::{Enrolment, Poll, Voter};
 use candor_replica::{HealthMessage, Message, NodeId, PATROL, Pacer, Replica, TICK};
 use candor_store::sabotage::Sabotage;
 use candor_store::{
@@ -22,7 +22,7 @@ use super::stand_ins::Desk;
 use super::swarm::Swarm;
 use super::world::{Cluster, Run};
 
-const REOPEN_AFTER: Duration = Duration::from_millis(300);
+pub(super) const REOPEN_AFTER: Duration = Duration::from_millis(300);
 /// A timer never rings early.
 pub(super) const TIMER_SLACK: Duration = Duration::from_micros(100);
 
@@ -37,8 +37,10 @@ pub(super) enum Local {
     Health(NodeId, HealthMessage),
     Input(Input),
     Poll(NodeId, Poll),
+    Voter(super::vouching::Awaited),
     ToStandIn(NodeId, candor_replica::ToStandIn),
     StandInWrite,
+    Removal,
     Io(Option<IoId>, Result<Outcome, DiskError>),
     /// The answer to the request with that number.
     Coordinator(u64, Option<CoordinatorReply>),
@@ -76,9 +78,10 @@ pub(super) struct Process {
     pub other_disk: super::other_disk::OtherDisk,
     /// Its copy has moved away, or has never been here.
     pub has_no_copy: bool,
-    /// The record that has dismissed its copy, and the end of that copy's log.
-    pub dismissal: Option<(Assignment, bool)>,
+    pub removal: Option<super::removal::Removal>,
     pub room: Room,
+    pub voter: Voter,
+    pub is_saving_memory: bool,
     pub enrolment: Enrolment,
     pub copy: Copy,
     opening_retries: OpeningRetries,
@@ -108,8 +111,10 @@ impl Process {
             verification: Verification::NotAsked,
             requests: 0,
             has_no_copy: false,
-            dismissal: None,
+            removal: None,
             room: Room::default(),
+            voter: Voter::default(),
+            is_saving_memory: false,
             enrolment: Enrolment::default(),
             copy: Copy::Closed,
             opening_retries: OpeningRetries::default(),
@@ -162,7 +167,9 @@ impl Cluster {
             return;
         }
         let (node, config) = (run.node, self.swarm.config);
-        let is_needless = matches!(local, Local::Open) && !self.has_copy_to_run(node);
+        let is_needless = matches!(local, Local::Open)
+            && self.nodes[node].is_awake()
+            && !self.prepare_opening(node);
         let process = self.process(node);
         if let Some(missed) = &mut process.paused {
             return missed.push(local);
@@ -170,7 +177,11 @@ impl Cluster {
         match local {
             Local::Open if is_needless => process.has_no_copy = true,
             Local::Open => {
-                let opening = Store::open(config, process.cache.clone(), OpenMode::Salvage);
+                let (cache, own_files) = (
+                    process.cache.clone(),
+                    process.desk.own_files(config.identity),
+                );
+                let opening = Store::open_with(config, cache, OpenMode::Salvage, own_files);
                 self.continue_opening(run, opening);
             }
             Local::Io(None, result) => match std::mem::replace(&mut process.copy, Copy::Closed) {
@@ -207,6 +218,7 @@ impl Cluster {
                     self.enrol(node);
                     self.follow_record(node);
                 }
+                self.look_at_old_files(node);
                 self.watch_among_three(node);
                 let is_absent = self.nodes[node].replica().is_none_or(Replica::is_absent)
                     && !self.process(node).has_no_copy;
@@ -223,8 +235,10 @@ impl Cluster {
             Local::Health(from, message) => self.hear_of_health(node, from, message),
             Local::Input(input) => self.input(node, input),
             Local::ToStandIn(asker, request) => self.take_as_stand_in(node, (asker, request)),
+            Local::Removal => self.take_removal_step(node),
             Local::StandInWrite => self.work_as_stand_in(node),
-            Local::Poll(asker, poll) => self.answer_poll(node, asker, &poll),
+            Local::Poll(asker, poll) => self.take_poll(node, asker, poll),
+            Local::Voter(awaited) => self.resume_voter(node, awaited),
             Local::Coordinator(number, reply) if number == process.requests => {
                 self.input(node, Input::Coordinator(reply));
             }
@@ -368,10 +382,13 @@ impl Cluster {
             assert!(process.tickets.is_empty(), "hang: a failed copy kept calls");
             let has_diverged = matches!(store.failure(), Some(StoreError::Diverged { .. }));
             (process.copy, process.requests) = (Copy::Closed, process.requests + 1);
-            match process.dismissal.take() {
-                _ if has_diverged => self.set_copy_aside(node),
-                Some((record, is_kept)) => self.remove_copy(node, &record, is_kept),
-                None => {}
+            if has_diverged {
+                process
+                    .removal
+                    .take_if(|it| matches!(it, super::removal::Removal::Closing(..)));
+                self.set_copy_aside(node);
+            } else if self.go_on_with_closed_copy(node) {
+                return;
             }
             self.totals.hit(Path::CopyReopened);
             return self.tell(node, REOPEN_AFTER, Local::Open);

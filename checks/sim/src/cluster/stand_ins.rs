@@ -1,13 +1,17 @@
 //! Each node's part as a stand-in, which is the product's own code on files in memory, and the notes
 //! that actives ask for.
 
+use std::io;
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use candor_replica::{FromStandIn, Input, NodeId, NodeInfo, NotedCommit, StandIn, ToStandIn};
-
-use candor_store::Record;
+use bytes::Bytes;
+use candor_replica::{FromStandIn, Input, InstanceId, NodeId, NotedCommit, StandIn, ToStandIn};
+use candor_replica::{STAND_IN_FILES, STAND_IN_LOG_FILES, StandInFiles, records_of_own_epoch};
 use candor_store::sabotage::Sabotage;
+use candor_store::{Identity, OtherFile, Record};
 
 use super::Path;
 use super::process::Local;
@@ -15,16 +19,48 @@ use super::swarm::Swarm;
 use super::world::{Cluster, Event, Run};
 
 const NOTE_TIME: Duration = Duration::from_millis(4);
+const QUEUE_TIME: Duration = Duration::from_micros(50);
 const NOTE_TIMEOUT: Duration = Duration::from_secs(2);
 const TRY_HUNG_DISK_EVERY: Duration = Duration::from_millis(50);
 /// Small, so that a copy that stays away fills both files.
-const FILE_BYTES: u64 = 1 << 20;
+const ROOM_BYTES: u64 = 2 << 20;
 
-pub(super) type Files = [Vec<u8>; 2];
+pub(super) type Files = [Vec<u8>; STAND_IN_FILES];
+
+/// They take no further bytes while the disk is full.
+#[derive(Clone)]
+struct FilesOnDisk {
+    files: Arc<Mutex<Files>>,
+    is_full: Arc<AtomicBool>,
+    /// The records that the judge has yet to hear of.
+    written: Arc<Mutex<Vec<Bytes>>>,
+}
+
+impl StandInFiles for FilesOnDisk {
+    fn read(&mut self, file: usize, range: Range<u64>) -> io::Result<Bytes> {
+        self.files.read(file, range)
+    }
+
+    fn write(&mut self, file: usize, offset: u64, records: &[Bytes]) -> io::Result<()> {
+        let is_log = file < STAND_IN_LOG_FILES;
+        if self.is_full.load(Ordering::Relaxed) && (is_log || self.read(file, 0..1)?.is_empty()) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        if is_log {
+            (self.written.lock().expect("no holder panics")).extend_from_slice(records);
+        }
+        self.files.write(file, offset, records)
+    }
+
+    fn cut(&mut self, file: usize, length: u64) -> io::Result<()> {
+        self.files.cut(file, length)
+    }
+}
 
 /// The stand-in of one process.
 pub(super) struct Desk {
-    stand_in: StandIn<Arc<Mutex<Files>>>,
+    stand_in: StandIn<FilesOnDisk>,
+    files: FilesOnDisk,
     /// Requests take effect only when the disk has done the write, so a crash before that loses them.
     waiting: Vec<(NodeId, ToStandIn)>,
     is_writing: bool,
@@ -34,31 +70,56 @@ pub(super) struct Desk {
 }
 
 impl Desk {
-    pub fn new(files: &Arc<Mutex<Files>>, swarm: &Swarm) -> Self {
+    pub fn new(files: &Arc<Mutex<Files>>, swarm: &Swarm, now: Duration) -> Self {
+        let files = FilesOnDisk {
+            files: files.clone(),
+            is_full: Arc::default(),
+            written: Arc::default(),
+        };
+        let mut stand_in = StandIn::new(
+            files.clone(),
+            swarm.config.identity,
+            InstanceId(now.as_nanos() as u64),
+        );
+        stand_in.set_room(ROOM_BYTES);
         Self {
-            stand_in: StandIn::new(files.clone(), swarm.config.identity, FILE_BYTES),
+            stand_in,
+            files,
             waiting: Vec::new(),
             is_writing: false,
             highest_note: NotedCommit::default(),
             has_had_failed_note: false,
         }
     }
+
+    pub fn own_files(&self, identity: Identity) -> Box<OtherFile> {
+        let files = self.files.clone();
+        Box::new(move |epoch, range| {
+            records_of_own_epoch(&mut files.clone(), identity, epoch, range)
+        })
+    }
 }
 
 impl Cluster {
-    pub(super) fn node_infos(&self) -> Arc<[NodeInfo]> {
-        let info = |&id: &NodeId| NodeInfo {
-            id,
-            rack: id.0,
-            is_draining: false,
-        };
-        self.machines().iter().map(info).collect()
+    /// Only the choice of stand-ins hears of it.
+    pub fn drain(&mut self, node: NodeId) {
+        self.nodes[node].is_draining = true;
+        for other in self.other_machines(node) {
+            if self.nodes[other].replica().is_some() {
+                self.input(other, Input::Nodes(self.node_infos()));
+            }
+        }
     }
 
-    /// What the node's files as a stand-in take up.
+    /// Until its process ends.
+    pub fn set_stand_in_room(&mut self, node: NodeId, bytes: u64) {
+        self.process(node).desk.stand_in.set_room(bytes);
+    }
+
+    /// What the records take up that the node has as a stand-in.
     pub fn stand_in_bytes(&self, node: NodeId) -> usize {
         let files = self.nodes[node].device.stand_in_files();
-        files.iter().map(Vec::len).sum()
+        files[..STAND_IN_LOG_FILES].iter().map(Vec::len).sum()
     }
 
     /// As if another program had deleted those files.
@@ -66,12 +127,12 @@ impl Cluster {
         let machine = &mut self.nodes[node];
         machine.device.stand_in = Arc::default();
         if let Some(process) = &mut machine.process {
-            process.desk = Desk::new(&machine.device.stand_in, &self.swarm);
+            process.desk = Desk::new(&machine.device.stand_in, &self.swarm, self.now);
         }
     }
 
     pub(super) fn ask_stand_in(&mut self, from: NodeId, to: NodeId, request: ToStandIn) {
-        self.transmit(from, to, Local::ToStandIn(from, request));
+        self.pass_in_order(from, to, Local::ToStandIn(from, request));
     }
 
     pub(super) fn take_as_stand_in(&mut self, node: NodeId, request: (NodeId, ToStandIn)) {
@@ -87,42 +148,44 @@ impl Cluster {
         if self.nodes[node].device.small_write_time().is_none() {
             return self.tell(node, TRY_HUNG_DISK_EVERY, Local::StandInWrite);
         }
+        let is_full = self.nodes[node].device.is_full();
         let desk = &mut self.process(node).desk;
-        let mut requests = std::mem::take(&mut desk.waiting);
-        let sent = requests
-            .iter_mut()
-            .flat_map(|it| it.1.records_mut().to_vec());
-        let sent = Vec::from_iter(sent);
-        let handled = desk.stand_in.handle(requests);
+        desk.files.is_full.store(is_full, Ordering::Relaxed);
+        let handled = desk.stand_in.handle(std::mem::take(&mut desk.waiting));
         desk.is_writing = false;
-        let files = self.nodes[node].device.stand_in_files();
-        // Each file is searched from its end, where a new record is.
-        for mut bytes in sent {
-            let has_it = |file: &Vec<u8>| {
-                file.windows(bytes.len())
-                    .rev()
-                    .step_by(8)
-                    .any(|it| *it == bytes)
-            };
-            if files.iter().any(has_it)
-                && let Ok(record) = Record::take(&mut bytes, self.swarm.config.identity)
-            {
+        let written = std::mem::take(&mut *desk.files.written.lock().expect("no holder panics"));
+        for mut bytes in written {
+            if let Ok(record) = Record::take(&mut bytes, self.swarm.config.identity) {
                 self.logs.note_on_stand_in(node, record.end());
                 self.totals.hit(Path::StandInSaved);
             }
         }
-        drop(files);
         for (asker, answer) in handled.answers {
             self.answer_as_stand_in(node, asker, answer);
         }
     }
 
     fn answer_as_stand_in(&mut self, node: NodeId, to: NodeId, answer: FromStandIn) {
-        self.transmit(node, to, Local::Input(Input::StandIn(node, answer)));
+        self.pass_in_order(node, to, Local::Input(Input::StandIn(node, answer)));
+    }
+
+    /// A queue within a node keeps its order, as a link does.
+    fn pass_in_order(&mut self, from: NodeId, to: NodeId, local: Local) {
+        match from == to {
+            true => self.tell(to, QUEUE_TIME, local),
+            false => self.transmit(from, to, local),
+        }
     }
 
     pub(super) fn patrol_as_stand_in(&mut self, node: NodeId) {
-        let question = self.process(node).desk.stand_in.question_for_active();
+        let device = &self.nodes[node].device;
+        let (is_full, works) = (device.is_full(), device.small_write_time().is_some());
+        let desk = &mut self.process(node).desk;
+        if works && desk.stand_in.needs_upkeep() {
+            desk.files.is_full.store(is_full, Ordering::Relaxed);
+            desk.stand_in.handle(Vec::new());
+        }
+        let question = desk.stand_in.question_for_active();
         if let Some((question, active)) = question.zip(self.active())
             && self.stand_in_bytes(node) > 0
         {
@@ -139,6 +202,7 @@ impl Cluster {
         self.logs.inspect(node, replica, self.now);
         let timeline = replica.store().committed_timeline();
         let disks = self.logs.disks_with(timeline, position);
+        self.check_second_site(node, timeline, position);
         let has_three_nodes = self.machines().len() == 3;
         let desk = &self.process(node).desk;
         let note = (desk.highest_note.timeline, desk.highest_note.position);

@@ -45,6 +45,7 @@ pub(super) struct Swarm {
     /// The database may be forced to activate. So the clients log in, and can be logged out.
     pub has_operator: bool,
     pub moves_copies: bool,
+    pub sites: super::sites::Sites,
     /// The format level at which it starts.
     pub level: u64,
     pub upgrades: bool,
@@ -100,6 +101,7 @@ impl Swarm {
             single_faults: 0,
             has_operator: false,
             moves_copies: false,
+            sites: Default::default(),
             level: candor_mail::LEVEL,
             upgrades: false,
         }
@@ -165,6 +167,7 @@ impl Swarm {
             single_faults: 2,
             has_operator: false,
             moves_copies: false,
+            sites: Default::default(),
             level: candor_mail::LEVEL,
             upgrades: false,
         };
@@ -224,13 +227,15 @@ impl Swarm {
 
     /// How long the last log takes to grow old, and a whole ring to be zeroed once, if a run lasts that long.
     pub fn zeroing_time(&self) -> Duration {
-        const BYTES_A_SECOND: u64 = 1 << 20;
         match self.config.old_log_after == SHORT_LOG_LIFE {
-            true => {
-                2 * SHORT_LOG_LIFE + Duration::from_secs(self.config.log_bytes / BYTES_A_SECOND)
-            }
+            true => 2 * SHORT_LOG_LIFE + self.ring_zeroing_time(),
             false => Duration::ZERO,
         }
+    }
+
+    pub fn ring_zeroing_time(&self) -> Duration {
+        const BYTES_A_SECOND: u64 = 1 << 20;
+        Duration::from_secs(self.config.log_bytes / BYTES_A_SECOND)
     }
 
     pub fn places(&self) -> &'static [Place] {

@@ -5,19 +5,29 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use candor_replica::{Assignment, Input, NodeId, NodeMemory, Poll, Replica, Seen, Voters, Watched};
+use candor_replica::{Assignment, Ballot, Input, NodeId, NodeMemory, Poll, Replica, Seen, Stance};
+use candor_replica::{Voters, Watched};
 
 use super::process::{Copy, Local};
 use super::world::Cluster;
 
 const SAVE_TIME: Duration = Duration::from_millis(2);
+const ARCHIVE_TIME: Duration = Duration::from_millis(20);
+const HUNG_SAVE_LOOK: Duration = Duration::from_millis(100);
+
+/// What a node's voter waits for.
+pub(super) enum Awaited {
+    Save(NodeMemory),
+    Archive,
+}
 
 impl Cluster {
     pub(super) fn voters(&self, node: NodeId) -> Voters {
-        (self.nodes[node].device.memory).voters(self.machines(), self.machines(), BTreeSet::new())
+        let process = self.nodes[node].process.as_ref().expect("it is running");
+        (process.voter.known()).voters(self.machines(), self.machines(), BTreeSet::new())
     }
 
-    /// As the new disks of a new cluster are, once they have met.
+    /// As the new disks of a new cluster are, once they have met. No node has started yet.
     pub(super) fn found_voters(&mut self) {
         for &node in self.machines() {
             self.nodes[node].device.memory = NodeMemory {
@@ -37,14 +47,13 @@ impl Cluster {
 
     pub(super) fn recall_forcing(&mut self, node: NodeId, replica: &Replica) {
         if let Some(forcing) = replica.unremembered_forcing() {
-            (self.nodes[node].device.memory).note(self.swarm.config.database, &forcing);
+            self.remember(node, &forcing);
         }
     }
 
     /// As the watch shows it. A node that has no copy remembers it too.
     pub(super) fn show_record(&mut self, node: NodeId, record: &Assignment) {
-        let database = self.swarm.config.database;
-        (self.nodes[node].device.memory).note(database, &Seen::of(record));
+        self.remember(node, &Seen::of(record));
         let watched = Watched::new(self.coordinator.breaks[node], record);
         self.input(node, Input::Watched(watched));
     }
@@ -61,73 +70,119 @@ impl Cluster {
         self.nodes[node].device.folder.0 += 1;
     }
 
-    fn carry(&mut self, from: NodeId, to: NodeId, delay: Duration, local: Local) {
+    fn carry(&mut self, from: NodeId, to: NodeId, local: Local) {
         let transit = match from == to {
             true => Some(Duration::ZERO),
             false => self.ping_transit(from, to),
         };
         if let Some(transit) = transit {
-            self.tell(to, delay + transit, local);
+            self.tell(to, transit, local);
         }
     }
 
     pub(super) fn send_poll(&mut self, from: NodeId, to: NodeId, poll: Poll) {
-        self.carry(from, to, Duration::ZERO, Local::Poll(from, poll));
+        self.carry(from, to, Local::Poll(from, poll));
     }
 
-    pub(super) fn answer_poll(&mut self, node: NodeId, asker: NodeId, poll: &Poll) {
-        let (database, voters) = (self.swarm.config.database, self.voters(node));
-        let is_contested = match &self.process(node).copy {
-            Copy::Open(it) => it.replica().contests(&poll.seen),
-            Copy::Opening(_) => poll.seen.has_forgotten_forcing(),
-            Copy::Closed => false,
-        };
-        let asks_archive =
-            (self.nodes[node].replica()).filter(|it| node == asker && it.is_lone_active());
-        let archived = asks_archive.and_then(|_| self.archived_end());
-        let claimed = poll.seen.claimed.max(archived.unwrap_or_default().epoch);
-        let memory = &mut self.nodes[node].device.memory;
-        memory.note(
-            database,
-            &Seen {
-                claimed,
-                ..poll.seen.clone()
-            },
+    fn remember(&mut self, node: NodeId, seen: &Seen) {
+        let database = self.swarm.config.database;
+        self.process(node).voter.note(database, seen);
+        self.save_memory(node);
+    }
+
+    /// One write at a time. Three nodes need no votes, and save nothing.
+    fn save_memory(&mut self, node: NodeId) {
+        let (time, is_needed) = (
+            self.nodes[node].device.small_write_time(),
+            self.swarm.moves_copies,
         );
-        if let Some(vote) = memory
-            .vote(database, poll, &voters)
-            .filter(|_| !is_contested)
+        let process = self.process(node);
+        if is_needed
+            && !process.is_saving_memory
+            && let Some(memory) = process.voter.unsaved()
         {
-            self.carry(
-                node,
-                asker,
-                SAVE_TIME,
-                Local::Input(Input::Vote(node, vote)),
-            );
+            process.is_saving_memory = true;
+            let time = time.unwrap_or_default().max(SAVE_TIME);
+            self.tell(node, time, Local::Voter(Awaited::Save(memory)));
         }
     }
 
-    /// One try at the present round. Each node that it reaches answers at once.
+    /// The node's `memory-a` and `memory-b` take no write, while its copy's files do.
+    pub fn hang_memory_files(&mut self, node: NodeId, hang: bool) {
+        self.nodes[node].device.do_memory_files_hang = hang;
+    }
+
+    pub(super) fn resume_voter(&mut self, node: NodeId, awaited: Awaited) {
+        let device = &mut self.nodes[node].device;
+        match awaited {
+            Awaited::Save(_)
+                if device.do_memory_files_hang || device.small_write_time().is_none() =>
+            {
+                return self.tell(node, HUNG_SAVE_LOOK, Local::Voter(awaited));
+            }
+            Awaited::Save(memory) => {
+                device.memory = memory.clone();
+                let process = self.process(node);
+                process.is_saving_memory = false;
+                process.voter.note_saved(memory);
+                for asker in process.voter.askers() {
+                    self.answer_polls(node, asker);
+                }
+            }
+            Awaited::Archive => {
+                let (database, end) = (self.swarm.config.database, self.archived_end());
+                (self.process(node).voter).note_archived(database, end.unwrap_or_default().epoch);
+            }
+        }
+        self.save_memory(node);
+    }
+
+    pub(super) fn take_poll(&mut self, node: NodeId, asker: NodeId, poll: Poll) {
+        let database = self.swarm.config.database;
+        self.process(node).voter.take_poll(asker, database, poll);
+        self.answer_polls(node, asker);
+        self.save_memory(node);
+    }
+
+    fn answer_polls(&mut self, node: NodeId, asker: NodeId) {
+        let (voters, connection) = (self.voters(node), self.coordinator.breaks[node]);
+        let connection = self.archive.as_ref().map(|_| connection);
+        for (database, poll) in self.process(node).voter.take_covered(asker) {
+            let process = self.process(node);
+            let stance = match &process.copy {
+                Copy::Open(it) => Stance::of(it.replica(), node == asker, &poll),
+                copy => Stance::without_open_copy(matches!(copy, Copy::Opening(_)), &poll),
+            };
+            match (process.voter).vote((database, &poll), &voters, stance, connection) {
+                Ballot::Vote(vote) => {
+                    self.carry(node, asker, Local::Input(Input::Vote(node, vote)));
+                }
+                Ballot::AskArchive => self.tell(node, ARCHIVE_TIME, Local::Voter(Awaited::Archive)),
+                Ballot::None => {}
+            }
+        }
+    }
+
+    /// One try at the present round. A node that has to save first answers a later try.
     pub(super) fn enrol(&mut self, node: NodeId) {
-        let mut memory = self.nodes[node].device.memory.clone();
-        if memory.may_vote {
+        if self.process(node).voter.known().may_vote {
             return;
         }
         let mut enrolment = std::mem::take(&mut self.process(node).enrolment);
         for peer in self.other_machines(node) {
-            let is_linked = self
-                .ping_transit(node, peer)
-                .and(self.ping_transit(peer, node));
+            let is_linked = (self.ping_transit(node, peer)).and(self.ping_transit(peer, node));
             if is_linked.is_some() && self.nodes[peer].is_awake() {
-                let theirs = &mut self.nodes[peer].device.memory;
-                theirs
-                    .enrolled
-                    .extend(enrolment.asks_to_enrol().then_some(node));
-                enrolment.take_answer(&mut memory, peer, theirs);
+                let newcomer = enrolment.asks_to_enrol().then_some(node);
+                if let Some(theirs) = self.process(peer).voter.answer_enrolment(newcomer).cloned() {
+                    (self.process(node).voter).take_answer(&mut enrolment, peer, &theirs);
+                }
+                self.save_memory(peer);
             }
         }
-        enrolment.advance(node, &mut memory, &self.voters(node));
-        self.process(node).enrolment = enrolment;
-        self.nodes[node].device.memory = memory;
+        let voters = self.voters(node);
+        let process = self.process(node);
+        process.voter.advance(&mut enrolment, node, &voters);
+        process.enrolment = enrolment;
+        self.save_memory(node);
     }
 }

@@ -198,7 +198,7 @@ impl Cluster {
     }
 
     /// `CANDOR_SIM_SHIFT` is added to every seed, to show which tests pass only by luck.
-    fn new(seed: u64, swarm: impl FnOnce(&mut Random) -> Swarm) -> Self {
+    pub(super) fn new(seed: u64, swarm: impl FnOnce(&mut Random) -> Swarm) -> Self {
         let shift = std::env::var("CANDOR_SIM_SHIFT").map_or(Ok(0), |it| it.parse());
         let seed = seed + shift.expect("the shift is a number");
         let mut random = Random::seed_from_u64(seed);
@@ -245,12 +245,17 @@ impl Cluster {
     }
 
     /// Runs the seed's faults, and then [`Cluster::finish`].
-    pub fn weather(mut self) -> Totals {
+    pub fn weather(self) -> Totals {
+        self.weather_with(Self::run_storm)
+    }
+
+    /// The faults go on for as long as the script does.
+    pub fn weather_with(mut self, script: impl FnOnce(&mut Self)) -> Totals {
         if self.swarm.has_several_liars {
             self.totals.hit(Path::RunWithSeveralLiars);
         }
         self.plan_harm();
-        self.run_storm();
+        script(&mut self);
         self.finish()
     }
 

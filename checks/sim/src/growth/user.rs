@@ -183,6 +183,7 @@ impl<'w> User<'w> {
             fallback: Some(filing(INBOX.into())),
             redirects: Vec::from_iter((draw(2) == 0).then(envelope)),
             letters: Vec::from_iter((draw(2) == 0).then(letter)),
+            site_sendings: Vec::new(),
         };
         Delivery {
             wishes: vec![wish(), wish()],

@@ -2,7 +2,8 @@
 
 use candor_sim::cluster::{Cluster, NODES, Path};
 
-use crate::{PROMPT, SECOND, assert_delivers_within, assert_mail_flows, scenario};
+use crate::{PROMPT, SECOND, assert_delivers_within, assert_mail_flows};
+use crate::{assert_nothing_is_answered, scenario};
 
 const DAY_SECONDS: u32 = 24 * 60 * 60;
 
@@ -35,6 +36,7 @@ fn a_deposed_active_whose_clock_stands_almost_still_answers_nothing() {
         cluster.race_clock(one, 4.0);
         cluster.cut_off_coordinator(active);
         cluster.isolate(active);
+        let end_at_cut = cluster.replica(active).store().end().position;
         assert_delivers_within(cluster, other, 3 * SECOND);
         cluster.kill(one);
         cluster.kill(other);
@@ -46,8 +48,17 @@ fn a_deposed_active_whose_clock_stands_almost_still_answers_nothing() {
                 + it.held_replies(active)
                 + it.count(Path::ReadAnswered)
         };
-        let before = answers(cluster);
+        let secured = |it: &Cluster| it.replica(active).secured();
+        let (before, secured_before) = (answers(cluster), secured(cluster));
+        let reads_before = cluster.count(Path::ReadAnswered);
         assert_eq!(cluster.deliver(active), None);
-        assert_eq!(answers(cluster), before);
+        assert_eq!(cluster.count(Path::ReadAnswered), reads_before);
+        // The reply to a commit from before the cut goes once the slow clock gives up on a third disk.
+        assert!(secured(cluster) <= end_at_cut);
+        if secured(cluster) == secured_before {
+            assert_eq!(answers(cluster), before);
+        }
+        // No such commit is left by now.
+        assert_nothing_is_answered(cluster, active);
     });
 }

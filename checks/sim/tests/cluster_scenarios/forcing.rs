@@ -69,12 +69,19 @@ fn the_dead_node_is_set_aside_whole_when_it_returns() {
     scenario(|cluster, nodes @ [dead, ..]| {
         let loss = lose_newest_mail(cluster, nodes);
         force(cluster, &loss);
-        let log = cluster.file(FileKind::Log);
-        let read = |disk: &dyn Disk| disk.read_new(log, 0, 1, 8 << 20).unwrap().0.remove(0);
-        let before = read(cluster.disk(dead).inner());
+        let [log, twin] = [FileKind::Log, FileKind::Twin].map(|it| cluster.file(it));
+        let read = |disk: &dyn Disk, it| disk.read_new(it, 0, 1, 8 << 20).unwrap().0.remove(0);
+        let [before, twin] = [log, twin].map(|it| read(cluster.disk(dead).inner(), it));
         cluster.start(dead);
         cluster.await_health();
-        assert!(read(cluster.set_aside(dead).next().unwrap())[..] == before[..]);
+        let after = read(cluster.set_aside(dead).next().unwrap(), log);
+        // The opening fills in what the crash had left only in the twin.
+        let changed = Vec::from_iter((0..before.len()).filter(|&at| before[at] != after[at]));
+        if let Some((&first, &last)) = changed.first().zip(changed.last()) {
+            assert!(changed.iter().all(|&at| before[at] == 0));
+            let gained = &after[first..=last];
+            assert!(twin.windows(gained.len()).any(|it| it == gained));
+        }
         assert_eq!(cluster.count(Path::CopySetAside), 1);
     });
 }
@@ -213,6 +220,7 @@ fn log_that_every_copy_has_lost_is_not_missed_again_at_a_restart() {
         cluster.run_for(PROMPT);
         for node in NODES {
             cluster.spoil_record(node, hole);
+            cluster.empty_stand_in(node);
         }
         restart_all(cluster);
         let loss = await_loss(cluster);

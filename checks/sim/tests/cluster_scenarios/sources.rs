@@ -392,6 +392,11 @@ fn a_page_that_only_a_dead_copy_has_is_repaired_when_that_returns() {
         stop_clients(cluster);
         let page = new_body_page(cluster, COLD);
         lap_the_ring(cluster);
+        // Those files can have older log than the ring.
+        for node in NODES {
+            cluster.kill(node);
+            cluster.empty_stand_in(node);
+        }
         restart(cluster, &NODES);
         cluster.kill(dead);
         rot_page(cluster, active, page);

@@ -1,8 +1,9 @@
 //! A cache fault loses a great many pages at once, under load.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use candor_disk::{Fault, FaultRates, FileKind, Filter, Operation, Rule};
+use candor_disk::{Fault, FaultRates, FileKind, Filter, Operation, Rule, Slowness};
 use candor_replica::{NodeId, RepairSettings};
 use candor_sim::cluster::{Cluster, NODES, Path};
 use candor_store::PageId;
@@ -59,7 +60,7 @@ fn one_find_gets_a_whole_storm_repaired_while_mail_flows() {
             let counts = counts(cluster, active);
             assert!(counts.pages_repaired as usize > lost * 9 / 10);
             assert!(counts.from_patches > 500);
-            assert_eq!(counts.from_log > 100, settings.log_rebuilds);
+            assert!(counts.from_log <= if settings.log_rebuilds { 100 } else { 0 });
             assert_ne!(cluster.active(), Some(active));
             assert_eq!(cluster.count(Path::TakenFromSuspect), 1);
             cluster.set_load(false);
@@ -107,16 +108,79 @@ fn a_waiting_reader_passes_the_queue_of_bad_pages() {
     });
 }
 
+/// From now on the peers' answers take far longer than they did, as behind a full link.
+fn make_peers_scarce(cluster: &mut Cluster, [active, peers @ ..]: [NodeId; 3]) {
+    lose_writes(cluster, &[active], |it| {
+        _ = it.deliver_to(active, LAST + 1, LONG).unwrap()
+    });
+    cluster.drop_page_cache(active);
+    cluster.read_inbox(active, LAST + 1).unwrap();
+    assert_mended_within(cluster, &[active], 12 * SECOND);
+    (peers.into_iter()).for_each(|node| cluster.delay_links_from(node, PROMPT / 3));
+}
+
 #[test]
-fn a_reader_does_not_wait_for_a_rebuild_from_the_log() {
-    scenario(|cluster, [active, ..]| {
+fn the_log_takes_a_part_of_a_storm_only_while_the_peers_are_scarce() {
+    for (are_scarce, has_load) in [(false, false), (true, false), (true, true)] {
+        scenario(|cluster, nodes @ [active, ..]| {
+            cluster.set_repair(unscrubbed());
+            stop_clients(cluster);
+            if are_scarce {
+                make_peers_scarce(cluster, nodes);
+            }
+            cluster.set_load(has_load);
+            storm(cluster, active);
+            cluster.read_inbox(active, LAST).unwrap();
+            assert_mended_within(cluster, &[active], 20 * SECOND);
+            let from_log = counts(cluster, active).from_log;
+            assert_eq!(from_log > 100, are_scarce, "{from_log} from the log");
+        });
+    }
+}
+
+#[test]
+fn a_storm_on_two_disks_leaves_mail_its_share_of_scarce_ios() {
+    scenario(|cluster, nodes @ [active, _, other]| {
         cluster.set_repair(unscrubbed());
         stop_clients(cluster);
+        let lost = lose_writes(cluster, &[active, other], |it| {
+            (0..2).for_each(|_| deliver_long(it, COLD..LAST))
+        });
+        assert!(lost.len() > 1_000);
+        let slowness = Slowness {
+            ios_per_second: 200,
+            ..Slowness::default()
+        };
+        (nodes.into_iter()).for_each(|node| cluster.throttle_disk(node, slowness));
+        let save = |cluster: &mut Cluster| {
+            cluster.run_for(PROMPT);
+            cluster.deliver(active).unwrap()
+        };
+        let healthy = (0..30).map(|_| save(cluster)).sum::<Duration>() / 30;
+        cluster.read_inbox(active, LAST - 1).unwrap();
+        let mut saves = Vec::new();
+        while !cluster.harmed_pages(active).is_empty() && saves.len() < 500 {
+            saves.push(save(cluster));
+        }
+        assert!(saves.len() >= 5, "the storm was over too soon");
+        let stormy = saves.iter().sum::<Duration>() / saves.len() as u32;
+        assert!(stormy <= 5 * healthy, "{stormy:?} against {healthy:?}");
+        assert_mended_within(cluster, &nodes, 60 * SECOND);
+    });
+}
+
+#[test]
+fn a_reader_does_not_wait_for_a_rebuild_from_the_log() {
+    scenario(|cluster, nodes @ [active, ..]| {
+        cluster.set_repair(unscrubbed());
+        stop_clients(cluster);
+        make_peers_scarce(cluster, nodes);
         lose_writes(cluster, &[active], |it| deliver_long(it, COLD..COLD + 2));
         cluster.drop_page_cache(active);
         let stall = Rule::stall(cluster.file(FileKind::Log), Operation::Read, SECOND);
         cluster.disk(active).script(stall.times(100));
         cluster.read_inbox(active, COLD).unwrap();
+        cluster.heal_network();
         cluster.run_for(SECOND / 2);
         assert!(cluster.status(active).unwrap().pages_pending > 0);
         assert!(cluster.read_inbox(active, COLD + 1).unwrap() < PROMPT);

@@ -17,7 +17,7 @@ use crate::{PROMPT, SECOND, assert_delivers_within, assert_mail_flows, scenario}
 
 const STAND_INS: [NodeId; 2] = [NEW, OTHER_NEW];
 /// Two slowest round trips through a disk, and the wait between them.
-const WITH_A_DETOUR: Duration = Duration::from_millis(22);
+pub const WITH_A_DETOUR: Duration = Duration::from_millis(22);
 const HARMS: [fn(&mut Cluster, NodeId); 3] = [Cluster::hang_disk, Cluster::pause, Cluster::isolate];
 
 fn drop_acker(cluster: &mut Cluster, node: NodeId) {
@@ -46,13 +46,13 @@ fn forget_mail(cluster: &mut Cluster, liars: [NodeId; 2], absent: &[NodeId]) {
 }
 
 #[track_caller]
-fn assert_comes_back(cluster: &mut Cluster) {
+pub fn assert_comes_back(cluster: &mut Cluster) {
     assert!(cluster.run_until(10 * SECOND, |it| it.active().is_some()));
     cluster.read_inbox(cluster.active().unwrap(), COLD).unwrap();
 }
 
 #[track_caller]
-fn assert_waits(cluster: &mut Cluster, reason: WaitReason) {
+pub fn assert_waits(cluster: &mut Cluster, reason: WaitReason) {
     assert!(!cluster.run_until(10 * SECOND, |it| it.active().is_some()));
     let waits = NODES.map(|node| Some(cluster.status(node)?.waiting?.reason));
     assert!(waits.contains(&Some(reason)), "{waits:?}");
@@ -202,7 +202,50 @@ fn a_late_passive_costs_one_short_wait_and_its_stand_in_drops_the_log_afterwards
 }
 
 #[test]
-fn log_that_a_full_stand_in_has_dropped_makes_the_database_wait() {
+fn a_full_stand_in_keeps_its_log_and_leaves_the_rest_to_another() {
+    moving(|cluster, [active, acker, third]| {
+        stop_clients(cluster);
+        drop_acker(cluster, third);
+        cluster.stop_coordinator();
+        for node in [active, acker] {
+            cluster.back_up_disk(node);
+        }
+        deliver_long(cluster, COLD..COLD + 1);
+        crate::damage::add_log(cluster, 3 << 20);
+        assert!((STAND_INS.iter()).all(|&it| cluster.stand_in_bytes(it) > 1 << 20));
+        crash(cluster, &[active, acker], &[]);
+        assert_comes_back(cluster);
+    });
+}
+
+#[test]
+fn a_node_that_once_failed_as_a_stand_in_still_counts_as_one_with_room() {
+    for (failed, other) in [(NEW, OTHER_NEW), (OTHER_NEW, NEW)] {
+        moving(|cluster, [active, acker, third]| {
+            drop_acker(cluster, third);
+            cluster.set_stand_in_room(failed, 1 << 30);
+            // It is asked only while the other is late or out.
+            cluster.kill(other);
+            cluster.hang_disk(failed);
+            cluster.run_for(3 * SECOND);
+            cluster.free_disk(failed);
+            cluster.start(other);
+            stop_clients(cluster);
+            cluster.run_for(61 * SECOND);
+            cluster.stop_coordinator();
+            for node in [active, acker] {
+                cluster.back_up_disk(node);
+            }
+            deliver_long(cluster, COLD..COLD + 1);
+            crate::damage::add_log(cluster, 4 << 20);
+            crash(cluster, &[active, acker], &[]);
+            assert_comes_back(cluster);
+        });
+    }
+}
+
+#[test]
+fn log_that_was_dropped_since_no_node_had_room_makes_the_database_wait() {
     moving(|cluster, [active, acker, third]| {
         stop_clients(cluster);
         drop_acker(cluster, third);
@@ -211,7 +254,7 @@ fn log_that_a_full_stand_in_has_dropped_makes_the_database_wait() {
             .into_iter()
             .for_each(|it| cluster.back_up_disk(it));
         deliver_long(cluster, COLD..COLD + 1);
-        crate::damage::add_log(cluster, 4 << 20);
+        crate::damage::add_log(cluster, 6 << 20);
         assert!(
             STAND_INS
                 .iter()
@@ -223,6 +266,25 @@ fn log_that_a_full_stand_in_has_dropped_makes_the_database_wait() {
         crash(cluster, &[], &[]);
         assert_waits(cluster, WaitReason::LostLog);
         crash(cluster, &[active, acker], &[]);
+    });
+}
+
+#[test]
+fn a_stand_in_with_room_brings_back_more_log_than_a_ring_holds() {
+    moving(|cluster, [active, acker, third]| {
+        stop_clients(cluster);
+        drop_acker(cluster, third);
+        cluster.stop_coordinator();
+        for node in STAND_INS {
+            cluster.set_stand_in_room(node, 1 << 30);
+        }
+        for node in [active, acker] {
+            cluster.back_up_disk(node);
+        }
+        deliver_long(cluster, COLD..COLD + 1);
+        crate::damage::add_log(cluster, 2 * candor_store::MIN_LOG_BYTES);
+        crash(cluster, &[active, acker], &[]);
+        assert_comes_back(cluster);
     });
 }
 

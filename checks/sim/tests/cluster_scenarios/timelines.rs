@@ -290,6 +290,7 @@ fn interrupt_a_forcing_that_cut_at_a_hole() -> (Cluster, NodeId) {
     for (node, hole) in holes {
         cluster.kill(node);
         cluster.spoil_record(node, hole);
+        cluster.empty_stand_in(node);
     }
     [first, stale].into_iter().for_each(|it| cluster.start(it));
     cluster.run_for(4 * SECOND);

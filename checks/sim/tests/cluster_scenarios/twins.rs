@@ -25,6 +25,7 @@ fn destroy_logs_and_read_the_mail(cluster: &mut Cluster, through: NodeId) {
     for node in NODES {
         cluster.cut_power(node);
         cluster.destroy_log(node);
+        cluster.empty_stand_in(node);
         cluster.free_disk(node);
     }
     for node in NODES {
@@ -70,6 +71,43 @@ fn and_with_the_actives_disk_gone_too_if_one_passive_was_out() {
         cluster.wipe_disk(active);
         destroy_logs_and_read_the_mail(cluster, passive);
     });
+}
+
+#[test]
+fn any_one_disk_may_die_while_one_kind_of_file_is_destroyed_on_the_others() {
+    let script = |cluster: &mut Cluster, dead: NodeId, kind| {
+        stop_clients(cluster);
+        // A passive hears with the next records that the other has caught up.
+        deliver_long(cluster, COLD + 1..COLD + 2);
+        cluster.run_for(SECOND / 5);
+        cluster.save(&NODES);
+        deliver_long(cluster, COLD..COLD + 1);
+        NODES.into_iter().for_each(|it| cluster.cut_power(it));
+        cluster.wipe_disk(dead);
+        for node in NODES {
+            match kind {
+                FileKind::Log => cluster.destroy_log(node),
+                _ => cluster.disk(node).inner().truncate(cluster.file(kind), 0),
+            }
+            cluster.start(node);
+        }
+        cluster.await_health();
+        cluster.read_inbox(dead, COLD).unwrap();
+        lap_the_ring(cluster);
+    };
+    for (seed, dead) in (0..).zip(NODES) {
+        for kind in [FileKind::Log, FileKind::Twin] {
+            run(0, |cluster, _| script(cluster, dead, kind));
+            run(1 + seed, |cluster, [active, _]| {
+                script(cluster, active, kind)
+            });
+        }
+    }
+    Sabotage::set(Some(Sabotage::OnlyCopiesHaveCommits));
+    let sabotaged =
+        std::panic::catch_unwind(|| run(0, |it, [active, _]| script(it, active, FileKind::Log)));
+    Sabotage::set(None);
+    assert!(sabotaged.is_err());
 }
 
 #[test]

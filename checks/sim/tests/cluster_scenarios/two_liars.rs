@@ -133,6 +133,7 @@ fn new_or_reused_pages_from_beyond_the_log_make_the_database_wait() {
             for node in [active, acker] {
                 cluster.kill(node);
                 cluster.disk(node).clear_script();
+                cluster.empty_stand_in(node);
             }
             NODES.into_iter().for_each(|node| cluster.start(node));
             cluster.run_for(5 * SECOND);
@@ -173,6 +174,29 @@ fn uids_that_every_disk_has_forgotten_are_not_given_out_again() {
     Sabotage::set(Some(Sabotage::NoUidSkip));
     assert_eq!(forget_deliveries_everywhere(), [1, 1, 1]);
     Sabotage::set(None);
+}
+
+// Known issue, expected to fail: the count of skips goes back with the coordinator.
+#[test]
+#[should_panic(expected = "the UID came again")]
+fn nor_are_they_if_the_disks_and_the_coordinator_go_back_twice() {
+    let mut cluster = Cluster::calm(0);
+    cluster.judge_by_clients_alone();
+    cluster.stop_noting_commits();
+    stop_clients(&mut cluster);
+    cluster.back_up_coordinator();
+    NODES.into_iter().for_each(|it| cluster.back_up_disk(it));
+    let [first, second] = [(); 2].map(|()| {
+        NODES.into_iter().for_each(|it| cluster.kill(it));
+        NODES.into_iter().for_each(|it| cluster.roll_back_disk(it));
+        cluster.restore_coordinator();
+        NODES.into_iter().for_each(|it| cluster.start(it));
+        cluster.await_health();
+        stop_clients(&mut cluster);
+        deliver_long(&mut cluster, COLD..COLD + 1);
+        cluster.last_appended_uid(COLD)
+    });
+    assert_ne!(first, second, "the UID came again");
 }
 
 #[test]

@@ -152,6 +152,30 @@ fn the_archive_keeps_old_copies_from_going_on_after_a_vouched_step_was_forgotten
     }
 }
 
+/// To admit a new folder as an acker, the active polls with a record that its node has long saved.
+#[test]
+fn the_archives_word_counts_though_the_node_cannot_save_it() {
+    let script = |cluster: &mut Cluster, [old, one, other]: [NodeId; 3]| {
+        cluster.set_archive(&[None], 0);
+        forget_a_vouched_step(cluster, [one, other], |_| {});
+        cluster.hang_memory_files(old, true);
+        cluster.replace_folder(one);
+        cluster.start(one);
+        cluster.run_for(10 * SECOND);
+        assert_nothing_is_answered(cluster, old);
+        cluster.hang_memory_files(old, false);
+        cluster.start(other);
+    };
+    moving(script);
+    let panic = super::vouching::sabotaged(Sabotage::VoteFromDiskAlone, script).unwrap_err();
+    assert!(
+        panic
+            .downcast_ref::<String>()
+            .unwrap()
+            .contains("forked log")
+    );
+}
+
 // Expected to fail under any design: without an archive, this equals two dead passives and a restart of the coordinator.
 #[test]
 #[should_panic(expected = "forked log")]

@@ -29,6 +29,9 @@ pub enum Command {
         /// Only this account's
         #[arg(long)]
         account: Option<Address>,
+        /// Only those within this domain
+        #[arg(long)]
+        domain: Option<String>,
     },
     /// Print one alias with its account
     Show { alias: Address },
@@ -45,7 +48,7 @@ impl Command {
                 say(format_args!("{alias} is an alias of {}", target.account));
             }
             Self::Import { file } => import(client, &file).await?,
-            Self::List { account } => list(client, account).await?,
+            Self::List { account, domain } => list(client, account, domain).await?,
             Self::Show { alias } => {
                 say(line(&client.read(&["aliases", alias.as_str()], &()).await?))
             }
@@ -67,10 +70,15 @@ fn line(listed: &ListedAlias) -> String {
     }
 }
 
-async fn list(client: &Client, account: Option<Address>) -> anyhow::Result<()> {
+async fn list(
+    client: &Client,
+    account: Option<Address>,
+    domain: Option<String>,
+) -> anyhow::Result<()> {
     let mut query = AliasQuery {
         after: None,
         account,
+        domain,
     };
     loop {
         let page: AliasPage = client.read(&["aliases"], &query).await?;

@@ -169,6 +169,9 @@ impl Command {
             } => {
                 let history = source.open(&url, UnixMs::LATEST).await?;
                 damaged = verify_directly(&history).await?;
+                if super::cold::has_cold_mail(&history).await? {
+                    say(super::cold::UNCHECKED);
+                }
             }
             Self::Verify { from: None, .. } => {
                 let client = target.client()?;
@@ -176,6 +179,9 @@ impl Command {
                 for id in status.all_databases()? {
                     let path = ["databases", &id.to_string(), "archive", "verify"];
                     damaged += u64::from(!tell(id, &client.run_chore(&path).await?));
+                }
+                if status.cold.is_some() {
+                    say(super::cold::UNCHECKED);
                 }
             }
         }

@@ -214,6 +214,16 @@ impl Client {
         }
     }
 
+    /// For an answer that may take minutes. The node itself gives up on a database that is silent.
+    pub async fn read_at_length(
+        &self,
+        path: &[&str],
+        query: &impl Serialize,
+    ) -> anyhow::Result<Response> {
+        let request = self.request(Method::GET, path).await?.query(query);
+        accept(request.timeout(CHORE_TIMEOUT).send().await?).await
+    }
+
     /// Sent once only, because a node that fell silent may have made the change.
     pub async fn change(
         &self,
@@ -256,7 +266,20 @@ impl Client {
         path: &[&str],
         body: &impl Serialize,
     ) -> anyhow::Result<T> {
-        let request = self.request(Method::POST, path).await?.json(body);
+        self.run_chore_within(path, &(), body).await
+    }
+
+    pub async fn run_chore_within<T: DeserializeOwned>(
+        &self,
+        path: &[&str],
+        query: &impl Serialize,
+        body: &impl Serialize,
+    ) -> anyhow::Result<T> {
+        let request = self
+            .request(Method::POST, path)
+            .await?
+            .query(query)
+            .json(body);
         let answer = request.timeout(CHORE_TIMEOUT).send().await?;
         Ok(accept(answer).await?.json().await?)
     }

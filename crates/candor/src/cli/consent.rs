@@ -76,6 +76,12 @@ const DANGERS: &[Danger] = &[
         effect: "gives up any mail that only the silent nodes know of",
     },
     Danger {
+        command: &["site", "gone"],
+        switch: None,
+        subject: Some("site"),
+        effect: "goes on without site {}, and rebuilds all its copies in the others",
+    },
+    Danger {
         command: &["disk", "add"],
         switch: Some("replace"),
         subject: Some("disk"),

@@ -14,7 +14,7 @@ use super::client::{Client, Target};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Say that it has gone back to a backup, so that its records are doubted
+    /// Say that it has gone back to a backup, so that the nodes do not trust its records
     ///
     /// The nodes notice `etcdctl snapshot restore` by themselves. Run this after copying its files
     /// back or reverting its machines, before any node can reach it. It needs no running node.
@@ -23,10 +23,11 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
-    /// Let the databases go on that wait because too many nodes are lost to vouch for it
+    /// Let databases go on that wait for the answers of nodes which are lost
     ///
-    /// If its files or machines did go back to a backup, this can bring a database online without
-    /// mail that only the lost nodes know of. Without --accept-data-loss it only shows what waits.
+    /// That loses nothing unless the coordinator or two disks have gone back to an earlier state.
+    /// If they have, mail that only the lost nodes had is missing. Without --accept-data-loss it
+    /// only shows what waits.
     #[command(alias = "not-restored")]
     Vouch {
         /// Go on without the nodes that do not answer
@@ -48,8 +49,9 @@ impl Command {
         };
         connect(&Config::load(&config)?)?.declare_restore().await?;
         say(format_args!(
-            "The coordinator's records are now doubted. Each database that has a working active \
-             carries on. The others wait for all of their copies."
+            "The coordinator's records are now marked as restored. Each database that has a working \
+             active carries on. The others wait for all of their copies. If the cluster has an \
+             archive, run `candor archive claim` once the nodes are up."
         ));
         Ok(())
     }
@@ -65,7 +67,10 @@ async fn vouch(client: &Client, accept_data_loss: bool) -> anyhow::Result<()> {
         unknown,
     } = answer.json().await?;
     if waiting.is_empty() {
-        say(format_args!("No copy that answers was waiting for this."));
+        say(
+            "No copy that answers waits for this command, so nothing was changed. If a database \
+             still waits, `candor status` says why.",
+        );
         return Ok(());
     }
     ensure!(
@@ -78,9 +83,9 @@ async fn vouch(client: &Client, accept_data_loss: bool) -> anyhow::Result<()> {
     );
     for id in released {
         say(format_args!(
-            "Database {id} may be rebuilt or activated. If its active cannot show that it was never \
-             replaced, its folders get new UIDVALIDITYs, and unknown addresses wait until you run \
-             `candor database confirm-accounts {id}`."
+            "Database {id} may be rebuilt or activated now. Watch `candor status`. If that says \
+             it was forced on, its folders have new UIDVALIDITYs, and mail for unknown addresses \
+             waits until you run `candor database confirm-accounts {id}`."
         ));
     }
     let unknown = Vec::from_iter(unknown.iter().map(|id| id.0));

@@ -2,8 +2,8 @@
 
 use anyhow::{bail, ensure};
 use bytesize::ByteSize;
-use candor_admin_api::force::{ForceActivate, ForceReport};
 use candor_admin_api::status::{ClusterStatus, DatabaseState};
+use candor_operations::forcing::{ForceActivate, ForceReport};
 use candor_process::say;
 use futures_util::{StreamExt, stream};
 use jiff::Timestamp;
@@ -102,21 +102,7 @@ impl Command {
                 "no database waits. Nothing was changed"
             );
         }
-        let force = async |id: u32| {
-            let path = ["databases", &id.to_string(), "force-activate"];
-            (client.run_chore_with(&path, &request)).await
-        };
-        let mut reports = stream::iter(databases).map(force).buffered(FORCED_AT_ONCE);
-        let mut failures = Vec::new();
-        while let Some(report) = reports.next().await {
-            match report {
-                Ok(report) => say(render(&report)),
-                Err(error) => failures.push(format!("{error:#}")),
-            }
-        }
-        if !failures.is_empty() {
-            bail!(failures.join("\n"));
-        }
+        force_each(client, databases, &request).await?;
         ensure!(
             request.accept_data_loss,
             "nothing was changed. If the missing data cannot be brought back, run this again with \
@@ -124,6 +110,56 @@ impl Command {
         );
         Ok(())
     }
+}
+
+/// Prints each report.
+pub async fn force_each(
+    client: &Client,
+    databases: Vec<u32>,
+    request: &ForceActivate,
+) -> anyhow::Result<()> {
+    let force = |id| force_one(client, id, request);
+    let mut reports = stream::iter(databases).map(force).buffered(FORCED_AT_ONCE);
+    let mut failures = Vec::new();
+    while let Some(report) = reports.next().await {
+        match report {
+            Ok(report) => say(render(&report)),
+            Err(error) => failures.push(format!("{error:#}")),
+        }
+    }
+    if !failures.is_empty() {
+        bail!(failures.join("\n"));
+    }
+    Ok(())
+}
+
+/// Those of which a forcing is known to give something up. It shows what.
+pub async fn with_known_loss(client: &Client, databases: &[u32]) -> anyhow::Result<Vec<u32>> {
+    let request = ForceActivate {
+        accept_data_loss: false,
+        without_archive: false,
+    };
+    let preview = |&id| force_one(client, id, &request);
+    let mut reports = stream::iter(databases)
+        .map(preview)
+        .buffered(FORCED_AT_ONCE);
+    let mut with_loss = Vec::new();
+    while let Some(report) = reports.next().await.transpose()? {
+        if report.has_known_loss() {
+            say(render(&report));
+            with_loss.push(report.database.0);
+        }
+    }
+    Ok(with_loss)
+}
+
+async fn force_one(
+    client: &Client,
+    id: u32,
+    request: &ForceActivate,
+) -> anyhow::Result<ForceReport> {
+    let path = ["databases", &id.to_string(), "force-activate"];
+    client.run_chore_with(&path, request).await
 }
 
 fn waiting(status: &ClusterStatus) -> impl Iterator<Item = u32> {
@@ -150,13 +186,19 @@ fn render(report: &ForceReport) -> String {
         "  The best log ends at {}, in epoch {}.",
         loss.kept, loss.kept_epoch
     ));
-    if loss.published_epoch > loss.kept_epoch {
+    let kept = loss.kept + report.bytes_on_stand_ins;
+    if kept > loss.kept {
+        lines.push(format!(
+            "  Stand-ins have {} more, up to {kept}. That is kept too, if their nodes stay up.",
+            ByteSize(report.bytes_on_stand_ins)
+        ));
+    } else if loss.published_epoch > loss.kept_epoch {
         lines.push(format!(
             "  All mail of later epochs, up to {}, is lost.",
             loss.published_epoch
         ));
     }
-    lines.push(match loss.known_commit - loss.kept {
+    lines.push(match loss.known_commit - kept {
         0 => "  No later commit is known, but there may be some.".to_owned(),
         bytes => format!(
             "  The highest known commit is at {}, so at least {} of committed log is lost.",

@@ -5,7 +5,7 @@ pub use candor_admin_api::doubt::ADVICE;
 use candor_admin_api::doubt::AccountsInDoubt;
 use candor_process::say;
 use futures_util::{StreamExt, stream};
-use reqwest::Method;
+use reqwest::{Method, StatusCode};
 
 use super::client::Client;
 
@@ -36,13 +36,21 @@ pub async fn confirm(client: &Client, mut databases: Vec<u32>) -> anyhow::Result
         .buffered(DATABASES_AT_ONCE);
     let mut failures = Vec::new();
     while let Some((id, outcome)) = outcomes.next().await {
-        if let Err(error) = outcome {
-            failures.push(format!("database {id}: {error:#}"));
-            continue;
-        }
+        let status = match outcome {
+            Ok(answer) => answer.status(),
+            Err(error) => {
+                failures.push(format!("database {id}: {error:#}"));
+                continue;
+            }
+        };
         for (_, account, name) in doubt.renames.iter().filter(|it| it.0.0 == id) {
             say(format_args!(
                 "{account} is named {name} again, since a forcing undid that rename"
+            ));
+        }
+        for (_, order) in doubt.withdrawals.iter().filter(|it| it.0.0 == id) {
+            say(format_args!(
+                "database {id}: repeated the withdrawal {order}, since a forcing or restore undid it"
             ));
         }
         for undone in doubt.undone.iter().filter(|it| it.database.0 == id) {
@@ -59,13 +67,20 @@ pub async fn confirm(client: &Client, mut databases: Vec<u32>) -> anyhow::Result
         }
         for (_, account) in doubt.uncertain.iter().filter(|it| it.0.0 == id) {
             say(format_args!(
-                "{account} is open, but may lack a later password, revocation or deletion"
+                "{account} is open, but may lack a later password, revocation or deletion: repeat any that you know of"
             ));
         }
         if doubt.closed_to_logins.iter().any(|it| it.0 == id) {
             say(format_args!(
-                "database {id} takes logins again. It may lack further orders: repeat any that you know of"
+                "database {id} takes logins again. It may lack further orders, such as new passwords, deletions or holds: repeat any that you know of"
             ));
+        }
+        if status == StatusCode::ACCEPTED {
+            failures.push(format!(
+                "database {id}: its logins are open, but unknown addresses still get \"try again\". Another \
+                 database is offline, and may have addresses that this one must know. Confirm again once all are online"
+            ));
+            continue;
         }
         say(format_args!(
             "database {id} refuses mail for unknown addresses again"
@@ -73,6 +88,9 @@ pub async fn confirm(client: &Client, mut databases: Vec<u32>) -> anyhow::Result
     }
     ensure!(failures.is_empty(), "{}", failures.join("\n"));
     let unknown = Vec::from_iter(doubt.unknown.iter().map(|id| id.0));
-    ensure!(unknown.is_empty(), "databases {unknown:?} did not answer");
+    ensure!(
+        unknown.is_empty(),
+        "databases {unknown:?} did not answer. Run this again once `candor status` shows them online"
+    );
     Ok(())
 }

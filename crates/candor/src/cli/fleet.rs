@@ -63,7 +63,7 @@ fn row(node: &NodeLoad) -> [String; 6] {
     };
     [
         node.id.to_string(),
-        node.rack.clone(),
+        super::sites::place(&node.rack, node.site.as_deref()),
         format!("{up}{draining}"),
         node.copies.to_string(),
         node.actives.to_string(),

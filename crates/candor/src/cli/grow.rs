@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use candor_admin_api::growth::{Grow, Growth};
+use candor_operations::growth::{Grow, Growth};
 use candor_process::{complain, say};
 
 use super::client::Client;

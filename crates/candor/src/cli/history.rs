@@ -103,7 +103,11 @@ fn row(mut event: Map<String, Value>) -> [String; 5] {
     if kind != "delivery" {
         take("id");
     }
-    let mut details = Vec::from_iter(event);
+    let request = match event.remove("request") {
+        Some(Value::Object(fields)) => fields,
+        _ => Map::new(),
+    };
+    let mut details = Vec::from_iter(request.into_iter().chain(event));
     details.sort_by_key(|(name, _)| {
         DETAILS
             .iter()

@@ -7,9 +7,9 @@ use anyhow::{Context, bail};
 use candor_cluster::LinkKey;
 use candor_config::certificates;
 use candor_config::{
-    COPIES, Cluster, Config, CoordinatorChoice, DEFAULT_CACHE_MIB, Delivery, Etcd, EtcdPaths,
-    FleetSettings, Keys, Limits, LinkKeys, Listen, Logins, Member, Proxies, Security,
-    check_etcd_url, check_rack_name, number_racks,
+    COPIES, Cluster, Config, CoordinatorChoice, Delivery, Etcd, EtcdPaths, FleetSettings, Keys,
+    Limits, LinkKeys, Listen, Logins, Member, Proxies, Security, check_etcd_url, check_rack_name,
+    check_site_name, first_racks, site_mistakes,
 };
 use candor_process::files;
 use candor_process::say;
@@ -33,14 +33,18 @@ const EXAMPLE: &str = "Example:\n  \
 pub struct Options {
     /// Three or more hosts. IMAP, LMTP, admin, peers and IMAPS get five ports, from PORT (11000) up.
     /// ManageSieve gets 4190.
-    /// Give each a rack, or none: no two copies of a database share a rack
-    #[arg(required = true, value_name = "HOST[:PORT][=RACK]")]
+    /// Give each a rack, or none: no two copies of a database share a rack. The same goes
+    /// for sites: docs/operating/sites.md
+    #[arg(required = true, value_name = "HOST[:PORT][=RACK][@SITE]")]
     #[arg(value_delimiter = ',', value_parser = parse_host)]
     hosts: Vec<Host>,
     /// The client URLs of etcd
     #[arg(long, required = true, value_name = "URL,..")]
     #[arg(value_delimiter = ',', value_parser = check_etcd_url)]
     etcd: Vec<String>,
+    /// The site of each member of etcd. One may be a place without nodes
+    #[arg(long, value_name = "SITE,..", value_delimiter = ',', value_parser = check_site_name)]
+    etcd_sites: Vec<String>,
     #[command(flatten)]
     etcd_paths: EtcdPaths,
     /// Reach etcd on another host by http://
@@ -73,6 +77,8 @@ pub struct Options {
     #[command(flatten)]
     archive: candor_config::ArchiveOptions,
     #[command(flatten)]
+    cold: candor_config::ColdOptions,
+    #[command(flatten)]
     restore: super::restore_plan::PlanOptions,
 }
 
@@ -81,6 +87,7 @@ pub struct Host {
     name: String,
     pub listen: Listen,
     rack: Option<String>,
+    site: Option<String>,
 }
 
 pub async fn run(options: Options) -> anyhow::Result<()> {
@@ -97,7 +104,15 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     if ![0, hosts.len()].contains(&racks.len()) {
         bail!("give every host a rack, or none");
     }
-    let etcd = Etcd::new(options.etcd, &options.etcd_paths, &std::env::current_dir()?)?;
+    let members = Vec::from_iter(options.hosts.iter().map(Host::member));
+    let members = Vec::from_iter(&members);
+    if let Some(mistake) = site_mistakes(&members, &options.etcd_sites).pop() {
+        bail!(mistake);
+    }
+    let etcd = Etcd {
+        sites: options.etcd_sites,
+        ..Etcd::new(options.etcd, &options.etcd_paths, &std::env::current_dir()?)?
+    };
     if let Some(url) = etcd
         .remote_cleartext_url()
         .filter(|_| !options.allow_cleartext_etcd)
@@ -123,14 +138,15 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         link_keys: Default::default(),
         databases,
         log_mib: LOG_MIB,
-        first_racks: number_racks(racks),
+        first_racks: first_racks(&members),
         fleet: options.fleet,
         added: Default::default(),
         coordinator: CoordinatorChoice::Etcd(etcd),
         members: (hosts.iter().map(|(id, host)| (*id, host.member()))).collect(),
     };
     let key_file = options.archive.archive_key.as_deref();
-    let plan = options.restore.plan(key_file, &mut cluster).await?;
+    let (plan, former) = (options.restore.plan(key_file, &mut cluster).await?).unzip();
+    let cold = options.cold.table(archive.as_ref(), former.flatten())?;
     cluster.layout().validate()?;
 
     let file_of = |node: NodeId| options.out.join(format!("node{node}.toml"));
@@ -152,10 +168,12 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         let folder = format!("node{node}-tls");
         let earlier = options.hosts[..node.0 as usize - 1].iter();
         let sieve_port = SIEVE_PORT + earlier.filter(|it| it.name == host.name).count() as u16;
+        let layout = cluster.layout();
+        let copies = (layout.database_ids()).filter(|&id| layout.copies(id).contains(&node));
         let config = Config {
             node,
             data_dir: options.data_dir.join(format!("node{node}")),
-            cache_mib: DEFAULT_CACHE_MIB,
+            cache_mib: candor_config::cache_mib_for(copies.count() as u64),
             faulty_disks: false,
             return_space: false,
             allow_unconfirmed_reads: options.allow_unconfirmed_reads,
@@ -173,6 +191,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
             events: Default::default(),
             repair: RepairSettings::default(),
             archive: archive.clone(),
+            cold: cold.clone(),
             cluster: Cluster {
                 link_keys: LinkKeys::given_to(node, &link_keys),
                 ..cluster.as_given_to(node)
@@ -209,6 +228,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         super::words::count(cluster.databases.into(), "database"),
         u64::from(cluster.databases) * u64::from(MAILBOXES_PER_DATABASE)
     ));
+    super::sites::promise(&cluster).into_iter().for_each(say);
     match archive {
         Some(_) => {
             say("Nothing is archived until you run:\n    candor archive begin --config FILE")
@@ -225,6 +245,7 @@ impl Host {
     pub fn member(&self) -> Member {
         Member {
             rack: self.rack.clone(),
+            site: self.site.clone(),
             peer: format!("{}:{}", self.name, self.listen.peer.port()),
             admin: format!("{}:{}", self.name, self.listen.admin.port()),
         }
@@ -237,6 +258,10 @@ impl Host {
 }
 
 pub fn parse_host(text: &str) -> Result<Host, String> {
+    let (text, site) = match text.split_once('@') {
+        Some((text, site)) => (text, Some(check_site_name(site)?)),
+        None => (text, None),
+    };
     let (text, rack) = match text.split_once('=') {
         Some((text, rack)) => (text, Some(check_rack_name(rack)?)),
         None => (text, None),
@@ -251,6 +276,7 @@ pub fn parse_host(text: &str) -> Result<Host, String> {
         Some(Host {
             name: name.to_owned(),
             rack,
+            site,
             listen: Listen {
                 imaps: Some(SocketAddr::new(ip, port.checked_add(Listen::PORTS)?)),
                 ..Listen::from_port(ip, port)?

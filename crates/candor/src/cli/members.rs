@@ -21,7 +21,7 @@ use crate::dev::{DEFAULT_DIR, Manifest};
 #[command(after_help = "Example:\n  candor node add mail7=r2 --config node1.toml --ca-key ca.key")]
 pub struct Add {
     /// The new host, as for `candor init`. Its other settings are those of --config
-    #[arg(value_name = "HOST[:PORT][=RACK]", value_parser = parse_host)]
+    #[arg(value_name = "HOST[:PORT][=RACK][@SITE]", value_parser = parse_host)]
     host: Host,
     /// The IP address to listen at. Needed if HOST is a name, and the node of --config listens at one address
     #[arg(long, value_name = "IP")]

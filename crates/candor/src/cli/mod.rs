@@ -5,12 +5,14 @@ mod app_password;
 pub mod archive;
 mod certify;
 pub mod client;
+pub mod cold;
 mod consent;
 mod coordinator;
 mod database;
 mod default_folders;
 mod disk_orders;
 mod doctor;
+mod domain;
 mod doubt;
 mod expiry;
 mod fault;
@@ -23,6 +25,7 @@ mod incidents;
 mod init;
 mod listeners;
 mod members;
+mod message;
 pub mod migrate;
 mod moves;
 mod node;
@@ -34,11 +37,14 @@ mod restore_plan;
 mod restored_growth;
 mod restored_level;
 mod restored_orders;
+mod sites;
 pub mod status;
+mod stolen_account;
 mod token;
 pub mod upgrade;
 mod user;
 mod user_list;
+mod user_usage;
 pub mod verify;
 mod watching;
 pub mod words;
@@ -114,6 +120,13 @@ enum Command {
     },
     /// Even out the copies and the actives over the nodes, while mail flows
     Rebalance(fleet::Order),
+    /// Go on without a lost site, or use it again
+    Site {
+        #[command(subcommand)]
+        command: sites::Command,
+        #[command(flatten)]
+        target: Target,
+    },
     /// Show where an upgrade stands, or finish it
     Upgrade {
         #[command(subcommand)]
@@ -153,6 +166,13 @@ enum Command {
         #[command(flatten)]
         target: Target,
     },
+    /// Show, hasten or verify the cooling of old mail into object stores
+    Cold {
+        #[command(subcommand)]
+        command: cold::Command,
+        #[command(flatten)]
+        target: Target,
+    },
     /// Make a new cluster from an archive, as it is or as it was at some time
     Restore(restore::Options),
     /// Make a node's disk lie. Only for a node that was started with faulty disks
@@ -183,6 +203,13 @@ enum Command {
         #[command(flatten)]
         target: Target,
     },
+    /// Show a domain's totals, or set its limits
+    Domain {
+        #[command(subcommand)]
+        command: domain::Command,
+        #[command(flatten)]
+        target: Target,
+    },
     /// Manage the further addresses of accounts
     Alias {
         #[command(subcommand)]
@@ -194,6 +221,13 @@ enum Command {
     Hold {
         #[command(subcommand)]
         command: hold::Command,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Find a message in all accounts, withdraw it from them, or put it back
+    Message {
+        #[command(subcommand)]
+        command: message::Command,
         #[command(flatten)]
         target: Target,
     },
@@ -287,6 +321,7 @@ impl Command {
             Self::Disk { command, target } => command.run(&target.client()?).await,
             Self::Fleet { json, target } => fleet::show(&target.client()?, json).await,
             Self::Upgrade { command, target } => upgrade::run(&target.client()?, command).await,
+            Self::Site { command, target } => command.run(&target.client()?).await,
             Self::Rebalance(order) => order.rebalance().await,
             Self::Incidents {
                 limit,
@@ -298,14 +333,17 @@ impl Command {
                 json,
                 target,
             } => verify::run(&target.client()?, &databases, json).await,
+            Self::Cold { command, target } => command.run(&target.client()?).await,
             Self::Archive { command, target } => command.run(&target).await,
             Self::Restore(options) => restore::run(options).await,
             Self::Coordinator { command } => command.run().await,
             Self::Fault(options) => fault::run(options).await,
             Self::Database { command, target } => command.run(&target.client()?).await,
             Self::User { command, target } => command.run(&target.client()?).await,
+            Self::Domain { command, target } => command.run(&target.client()?).await,
             Self::Alias { command, target } => command.run(&target.client()?).await,
             Self::Hold { command, target } => command.run(&target.client()?).await,
+            Self::Message { command, target } => command.run(&target.client()?).await,
             Self::Expiry { command, target } => expiry::run(&target.client()?, command).await,
             Self::History { options, target } => options.run(&target.client()?, None).await,
             Self::Token { command, target } => command.run(&target.operators_client(None)?).await,
@@ -332,9 +370,13 @@ async fn switchover(target: &Target, database: u32, to: Option<NodeId>) -> anyho
     let client = target.client()?;
     let answer = (client.change(Method::POST, &path, &Switchover { to })).await?;
     let DatabaseStatus { active, epoch, .. } = answer.json().await?;
-    let active = words::name_nodes(active.as_slice());
-    say(format_args!(
-        "database {database} is online on {active}, in epoch {epoch}"
-    ));
+    match active {
+        Some(node) => say(format_args!(
+            "database {database} is online on node {node}, in epoch {epoch}"
+        )),
+        None => say(format_args!(
+            "database {database} has moved, and is already moving on. An active does not stay in a far site or on a sick node"
+        )),
+    }
     Ok(())
 }

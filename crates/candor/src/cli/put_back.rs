@@ -2,10 +2,10 @@
 
 use anyhow::ensure;
 use bytesize::ByteSize;
-use candor_admin_api::user_restore::set_aside::{
+use candor_mail::Address;
+use candor_operations::user_restore::set_aside::{
     AccountReport, PutBack, PutBackReport, SetAsideCopies,
 };
-use candor_mail::Address;
 use candor_process::say;
 
 use super::client::Client;

@@ -4,15 +4,16 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
-use candor_admin_api::later_orders::{find_undone, settle_work_under_way};
-use candor_admin_api::user_restore::{RestoreUser, UserRestored, parse_time};
 use candor_archive::{ArchiveError, History, Restored, UnixMs};
 use candor_cluster::{Safeguard, Safeguards};
 use candor_config::DataFolder;
-use candor_config::{Keys, check_archive_url, number_racks};
+use candor_config::{Keys, check_archive_url, first_racks};
 use candor_disk::{DatabaseId, Disk, FileDisk};
+use candor_host::{KEEPER_OF_LIMITS, archived_domain_limits};
 use candor_host::{NewCopies, NotesByDatabase, NotesFile, RestoredCopy, SAFEGUARDS_LEVEL};
 use candor_mail::{Address, LIFT_STEP_SECONDS};
+use candor_operations::later_orders::{find_undone, settle_work_under_way};
+use candor_operations::user_restore::{RestoreUser, UserRestored, parse_time};
 use candor_process::files::FolderLock;
 use candor_process::say;
 use candor_replica::NodeId;
@@ -45,7 +46,7 @@ pub struct Options {
     #[command(flatten)]
     source: Source,
     /// For real hosts: the list that `candor init` gets [default: those of `candor dev`]
-    #[arg(long, value_name = "HOST[:PORT][=RACK],..")]
+    #[arg(long, value_name = "HOST[:PORT][=RACK][@SITE],..")]
     #[arg(num_args = 1.., value_delimiter = ',', value_parser = parse_host)]
     hosts: Vec<Host>,
     /// Restore only these databases. The others are empty [default: all]
@@ -118,8 +119,9 @@ async fn restore(history: &History, options: &Options, dir: &Path) -> anyhow::Re
         count => count.try_into()?,
     };
     let mut identity = Identity::restored(keys, nodes, old.databases, old.log_bytes);
+    identity.former_holder = super::cold::former_holder(history).await?;
     let mut layout = identity.layout();
-    layout.racks = number_racks(hosts.iter().filter_map(|it| it.rack.as_ref()));
+    layout.racks = first_racks(&Vec::from_iter(&hosts));
     layout.validate()?;
     layout.bind_id();
     identity.keys.cluster_id = layout.cluster_id;
@@ -202,6 +204,10 @@ async fn restore(history: &History, options: &Options, dir: &Path) -> anyhow::Re
         }
         undone.insert(database, orders);
     }
+    let (limits, lost) = archived_domain_limits(history).await?;
+    lost.iter().for_each(say);
+    growth.members.has_had_domain_limits |= !limits.is_empty();
+    undone.entry(KEEPER_OF_LIMITS).or_default().domain_limits = limits;
     if may_lack_orders {
         say(ALL_LOGINS_WAIT);
     }

@@ -3,9 +3,9 @@
 use std::path::Path;
 
 use anyhow::Context;
-use candor_admin_api::user_restore::parse_time;
 use candor_archive::UnixMs;
 use candor_config::{Cluster, RestorePlan, check_archive_url};
+use candor_operations::user_restore::parse_time;
 use candor_process::{files, say};
 
 use super::archive::open_history;
@@ -30,11 +30,12 @@ pub struct PlanOptions {
 
 impl PlanOptions {
     /// Gives `cluster` the archived one's secret and sizes. `None` if no restore was asked for.
+    /// The plan comes with the archive's URL, if that has cold mail.
     pub async fn plan(
         self,
         key_file: Option<&Path>,
         cluster: &mut Cluster,
-    ) -> anyhow::Result<Option<RestorePlan>> {
+    ) -> anyhow::Result<Option<(RestorePlan, Option<String>)>> {
         let Some(url) = self.restore_from else {
             return Ok(None);
         };
@@ -49,7 +50,7 @@ impl PlanOptions {
         layout.bind_id();
         cluster.keys.cluster_id = layout.cluster_id;
         let growth = restored_growth::plan(&history, &layout, at, self.accept_data_loss).await?;
-        Ok(Some(RestorePlan {
+        let plan = RestorePlan {
             cluster: layout.cluster_id,
             url,
             key_file: key_file.map(std::path::absolute).transpose()?,
@@ -60,9 +61,11 @@ impl PlanOptions {
             validities: growth.members.validities,
             added_databases: growth.members.added_databases,
             has_had_holds: growth.members.has_had_holds,
+            has_had_domain_limits: growth.members.has_had_domain_limits,
             left_empty: growth.empty,
             has_every_order,
-        }))
+        };
+        Ok(Some((plan, super::cold::former_holder(&history).await?)))
     }
 }
 

@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::bail;
-use candor_admin_api::growth::archived::slot_table;
-use candor_admin_api::growth::plans;
 use candor_archive::{ArchiveError, History, UnixMs};
 use candor_cluster::{AddedDatabase, FirstRacks, Layout, Membership};
 use candor_disk::DatabaseId;
 use candor_mail::{SlotRange, SlotTable};
+use candor_operations::growth::archived::slot_table;
+use candor_operations::growth::plans;
 use candor_process::say;
 
 use super::archive::archived_identity;
@@ -80,6 +80,7 @@ pub async fn plan(
     let members = Membership {
         added_databases,
         has_had_holds: history.has_had_holds().await?,
+        has_had_domain_limits: history.has_domain_notes().await?,
         validities: candor_cluster::ValidityMarks::after_restore(&history.validity_notes().await?),
         ..Membership::default()
     };

@@ -1,10 +1,10 @@
 //! The format level of a restored database, at which its cluster has to start.
 
 use anyhow::ensure;
-use candor_admin_api::later_orders::{RestoredPages, ask};
 use candor_cluster::Build;
 use candor_disk::Disk;
 use candor_mail::{Address, Answer, Query};
+use candor_operations::later_orders::{RestoredPages, ask};
 use candor_store::Config;
 
 /// If damage hides it, this build's is the safe one: no older build will then open the result.

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use candor_admin_api::growth::archived::slot_table;
 use candor_admin_api::lasting_orders::ARCHIVE_WAIT;
 use candor_archive::{ArchiveError, History, UnixMs};
 use candor_disk::DatabaseId;
 use candor_host::SAFEGUARDS_LEVEL;
+use candor_operations::growth::archived::slot_table;
 
 use super::archive::archived_identity;
 

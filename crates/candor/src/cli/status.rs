@@ -132,7 +132,7 @@ fn render_with(overview: &Overview, detail: Detail) -> String {
         CoordinatorState::Down => "DOWN",
     };
     let databases = &overview.databases;
-    let head = [
+    let mut head = vec![
         format!("{verdict}: {}", overview.headline),
         format!(
             "Nodes: {} (as node {} sees them)",
@@ -146,6 +146,7 @@ fn render_with(overview: &Overview, detail: Detail) -> String {
         format!("Coordinator: {coordinator}"),
         versions(overview),
     ];
+    head.extend(super::sites::summary(&overview.sites));
     let mut parts = vec![head.join("\n"), problems(overview, detail).join("\n")];
     if !overview.worst_databases.is_empty() {
         let header = [

@@ -17,8 +17,11 @@ pub enum Command {
         /// read-only sees the cluster but no account. helpdesk also sees and mends accounts
         #[arg(long, value_parser = PossibleValuesParser::new(ROLES.map(|it| it.name())))]
         role: String,
+        /// Limit it to this domain's accounts and aliases. It then sees nothing of the cluster
+        #[arg(long)]
+        domain: Option<String>,
     },
-    /// List the tokens' names and roles
+    /// List the tokens' names, roles and domains
     List,
     /// End a token, on every node
     Revoke { name: String },
@@ -27,9 +30,9 @@ pub enum Command {
 impl Command {
     pub async fn run(self, client: &Client) -> anyhow::Result<()> {
         match self {
-            Self::Add { name, role } => {
+            Self::Add { name, role, domain } => {
                 let answer = client
-                    .change(Method::POST, &["tokens"], &Named { name, role })
+                    .change(Method::POST, &["tokens"], &Named { name, role, domain })
                     .await?;
                 say(answer.json::<MadeToken>().await?.token);
                 complain("It cannot be shown again.");
@@ -39,9 +42,14 @@ impl Command {
                 let rows = tokens.into_iter().map(|it| {
                     let made =
                         jiff::Timestamp::from_second(it.created_unix_seconds).unwrap_or_default();
-                    [it.name, it.role, made.strftime("%F %T").to_string()]
+                    [
+                        it.name,
+                        it.role,
+                        made.strftime("%F %T").to_string(),
+                        it.domain.unwrap_or_default(),
+                    ]
                 });
-                say(table(["NAME", "ROLE", "MADE (UTC)"], rows));
+                say(table(["NAME", "ROLE", "MADE (UTC)", "DOMAIN"], rows));
             }
             Self::Revoke { name } => {
                 client

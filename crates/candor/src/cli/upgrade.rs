@@ -43,7 +43,7 @@ fn render(upgrade: &Upgrade) -> String {
     let row = |node: &NodeStatus| {
         [
             node.id.to_string(),
-            node.rack.clone(),
+            super::sites::place(&node.rack, node.site.as_deref()),
             node.version.clone().unwrap_or("DOWN".into()),
             node.build_level.map_or("-".into(), |it| it.to_string()),
         ]
@@ -61,6 +61,13 @@ fn next_step(upgrade: &Upgrade) -> String {
         return "Mail waits, since this release does not serve at that level. The nodes raise it once all \
                 of them are up, and every database is online. See `candor status`."
             .into();
+    }
+    let is_up = |site| (upgrade.nodes.iter()).any(|it| it.up && it.site.as_ref() == Some(site));
+    let mut sites = upgrade.nodes.iter().filter_map(|it| it.site.as_ref());
+    if let Some(site) = sites.find(|&it| !is_up(it)) {
+        return format!(
+            "Site {site} is down. Upgrade no node until it is back, or its nodes have been removed."
+        );
     }
     let is_new = |node: &&NodeStatus| node.build_level > Some(upgrade.level);
     let (new, old): (Vec<_>, Vec<_>) = upgrade.nodes.iter().partition(is_new);

@@ -15,6 +15,7 @@ use reqwest::Method;
 use super::client::Client;
 use super::import::Import;
 use super::migrate::{DecidePop3, Export, Hidden, Salvage, ShowOrSetNamespace, Unhide};
+use super::stolen_account;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -53,6 +54,16 @@ pub enum Command {
     DefaultFolders(super::default_folders::Options),
     /// Print every address, one a line
     List(super::user_list::Options),
+    /// Print the addresses that contain some text, one a line
+    Find {
+        /// Its case does not matter
+        #[arg(value_parser = clap::builder::NonEmptyStringValueParser::new())]
+        text: String,
+        #[command(flatten)]
+        options: super::user_list::Options,
+    },
+    /// Print a line of JSON with each account's messages, bytes and quota, for billing
+    Usage(super::user_usage::Options),
     /// Show an account's deliveries, logins, deletions and other events, from all nodes
     History {
         address: Address,
@@ -79,10 +90,22 @@ pub enum Command {
         #[arg(value_name = "SIZE", value_parser = parse_quota)]
         quota: Quota,
     },
-    /// Refuse an account's logins, and end its open sessions. It still takes mail
+    /// Refuse an account's logins, and end its open sessions. It still takes mail, but its script does not run
     Suspend { address: Address },
     /// Let a suspended account log in again
     Resume { address: Address },
+    /// List an account's open IMAP, POP3 and ManageSieve sessions, on all nodes
+    Sessions {
+        address: Address,
+        /// Print a line of JSON for each
+        #[arg(long)]
+        json: bool,
+    },
+    /// End an account's sessions, on all nodes. Whoever knows its password can log in again
+    Kick { address: Address },
+    /// Show an account's Sieve script, or switch it off
+    #[command(subcommand)]
+    Script(stolen_account::Script),
     /// Passwords for single devices, beside the account's own
     #[command(subcommand)]
     AppPassword(super::app_password::Command),
@@ -94,7 +117,7 @@ pub enum Command {
     Restore {
         address: Address,
         /// Such as 2027-01-05T09:30:00Z
-        #[arg(long, value_name = "TIME", value_parser = candor_admin_api::user_restore::parse_time)]
+        #[arg(long, value_name = "TIME", value_parser = candor_operations::user_restore::parse_time)]
         at: candor_archive::UnixMs,
         /// The address was deleted and added again since, but for the same person
         // Restores across a deletion of the account. Off, since the address may have a new owner,
@@ -126,7 +149,7 @@ pub struct Password {
 }
 
 #[derive(Clone, Copy)]
-pub struct Quota(Option<u64>);
+pub struct Quota(pub Option<u64>);
 
 impl Command {
     pub async fn run(self, client: &Client) -> anyhow::Result<()> {
@@ -168,7 +191,9 @@ impl Command {
                 say(done);
             }
             Self::DefaultFolders(options) => options.run(client).await?,
-            Self::List(options) => options.run(client).await?,
+            Self::List(options) => options.run(client, None).await?,
+            Self::Find { text, options } => options.run(client, Some(text)).await?,
+            Self::Usage(options) => options.run(client).await?,
             Self::History { address, options } => options.run(client, Some(&address)).await?,
             Self::Show { address, json } => show(client, &address, json).await?,
             Self::Passwd { address, password } => {
@@ -176,6 +201,7 @@ impl Command {
                 let password = password.obtain()?;
                 (client.change(Method::PUT, &path, &password)).await?;
                 say(format_args!("changed the password of {address}"));
+                stolen_account::mention_active_script(client, &address).await;
             }
             Self::Quota { address, quota } => {
                 let path = ["users", address.as_str(), "quota"];
@@ -187,12 +213,19 @@ impl Command {
                 let path = ["users", address.as_str(), "suspend"];
                 client.change(Method::POST, &path, &()).await?;
                 say(format_args!("suspended {address}"));
+                stolen_account::mention_active_script(client, &address).await;
             }
             Self::Resume { address } => {
                 let path = ["users", address.as_str(), "resume"];
                 client.change(Method::POST, &path, &()).await?;
                 say(format_args!("resumed {address}"));
+                stolen_account::mention_active_script(client, &address).await;
             }
+            Self::Sessions { address, json } => {
+                stolen_account::list_sessions(client, &address, json).await?
+            }
+            Self::Kick { address } => stolen_account::kick(client, &address).await?,
+            Self::Script(command) => command.run(client).await?,
             Self::AppPassword(command) => command.run(client).await?,
             Self::Restore {
                 address,
@@ -223,11 +256,16 @@ async fn show(client: &Client, address: &Address, json: bool) -> anyhow::Result<
         _ if json => say(serde_json::to_string_pretty(&user)?),
         (Some(messages), Some(bytes)) => say(format_args!(
             "address   {address}{first}\ndatabase  {database}\nmessages  {messages}\n\
-             size      {}\nquota     {}{}",
+             size      {}\nquota     {}{}{}",
             ByteSize(bytes),
             size(user.quota_bytes),
             if user.suspended == Some(true) {
                 "\nlogins    suspended"
+            } else {
+                ""
+            },
+            if user.has_active_script == Some(true) {
+                "\nscript    active"
             } else {
                 ""
             }
@@ -264,7 +302,7 @@ fn ask_for_password() -> anyhow::Result<String> {
     Ok(password)
 }
 
-fn parse_quota(text: &str) -> Result<Quota, &'static str> {
+pub fn parse_quota(text: &str) -> Result<Quota, &'static str> {
     match text.parse() {
         Ok(ByteSize(bytes)) => Ok(Quota(Some(bytes))),
         Err(_) if text == "none" => Ok(Quota(None)),

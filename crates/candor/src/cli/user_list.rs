@@ -1,5 +1,6 @@
-//! `candor user list`.
+//! `candor user list` and `candor user find`.
 
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 
 use anyhow::ensure;
@@ -23,11 +24,13 @@ pub struct Options {
 }
 
 impl Options {
-    pub async fn run(self, client: &Client) -> anyhow::Result<()> {
+    pub async fn run(self, client: &Client, contains: Option<String>) -> anyhow::Result<()> {
         let wants_details = self.long || self.json;
-        let is_plain = !wants_details && self.domain.is_none();
+        let is_plain = !wants_details && self.domain.is_none() && contains.is_none();
+        let mut unreached = BTreeSet::new();
         let mut query = UserQuery {
             domain: self.domain,
+            contains,
             details: Some(wants_details),
             ..UserQuery::default()
         };
@@ -65,9 +68,15 @@ impl Options {
                     "warning: {nodes} did not answer, so the latest logins there are missing"
                 ));
             }
+            unreached.extend(page.unreached_databases.iter().map(|it| it.0));
             // The last name may have passed to an account that lies elsewhere in the list.
             query.after = page.next.or(page.users.pop().filter(|_| is_plain));
             if query.after.is_none() {
+                let unreached = Vec::from_iter(unreached);
+                ensure!(
+                    unreached.is_empty(),
+                    "databases {unreached:?} did not answer, so addresses may be missing"
+                );
                 return Ok(());
             }
         }

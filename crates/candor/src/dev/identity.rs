@@ -22,11 +22,16 @@ pub struct Identity {
     pub nodes: u16,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     racks: Option<u16>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    sites: Option<u16>,
     pub databases: u32,
     #[serde(default = "usual_log_mib")]
     pub log_mib: u64,
     /// A restore leaves it to the first run.
     uses_etcd: Option<bool>,
+    /// The archive that it was restored from, if that has cold mail.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub former_holder: Option<String>,
 }
 
 fn usual_log_mib() -> u64 {
@@ -41,7 +46,9 @@ impl Identity {
             databases,
             log_mib: log_bytes >> 20,
             racks: None,
+            sites: None,
             uses_etcd: None,
+            former_holder: None,
         }
     }
 
@@ -99,8 +106,16 @@ impl Identity {
     }
 
     pub fn rack_of(&self, node: NodeId) -> Option<String> {
-        let before = (node.0 - 1) * u32::from(self.racks?) / u32::from(self.nodes);
-        Some(format!("rack{}", before + 1))
+        Some(format!("rack{}", self.group_of(node, self.racks?)))
+    }
+
+    pub fn site_of(&self, node: NodeId) -> Option<String> {
+        Some(format!("site{}", self.group_of(node, self.sites?)))
+    }
+
+    /// From 1, if neighbours share one of so many groups.
+    fn group_of(&self, node: NodeId, groups: u16) -> u32 {
+        (node.0 - 1) * u32::from(groups) / u32::from(self.nodes) + 1
     }
 
     fn invent(options: &Options) -> anyhow::Result<Self> {
@@ -108,12 +123,17 @@ impl Identity {
         if (options.racks).is_some_and(|racks| !(COPIES as u16..=nodes).contains(&racks)) {
             bail!("--racks must be at least {COPIES}, one for each copy, and at most --nodes");
         }
+        if (options.sites).is_some_and(|sites| !(1..=nodes).contains(&sites)) {
+            bail!("--sites must be at least 1, and at most --nodes");
+        }
         Ok(Self {
             keys: Keys::generate(),
             nodes,
             racks: options.racks,
+            sites: options.sites,
             databases: options.databases.unwrap_or(DEFAULT_DATABASES),
             log_mib: LOG_MIB,
+            former_holder: None,
             uses_etcd: Some(!options.etcd.is_empty()),
         })
     }
@@ -122,9 +142,14 @@ impl Identity {
         if options.nodes.is_some_and(|nodes| nodes != self.nodes) {
             return Some(format!("with --nodes {}", self.nodes));
         }
-        if options.racks.is_some() && options.racks != self.racks {
-            let with = self.racks.map(|racks| format!("with --racks {racks}"));
-            return Some(with.unwrap_or("without --racks".into()));
+        for (name, given, stored) in [
+            ("--racks", options.racks, self.racks),
+            ("--sites", options.sites, self.sites),
+        ] {
+            if given.is_some() && given != stored {
+                let with = stored.map(|number| format!("with {name} {number}"));
+                return Some(with.unwrap_or(format!("without {name}")));
+            }
         }
         if (options.databases).is_some_and(|databases| databases != self.databases) {
             return Some(format!("with --databases {}", self.databases));

@@ -24,6 +24,8 @@ pub struct Manifest {
 #[derive(Serialize, Deserialize)]
 pub struct NodeEntry {
     pub id: NodeId,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub site: Option<String>,
     pub pid: u32,
     pub data_dir: PathBuf,
     pub config: PathBuf,

@@ -51,6 +51,10 @@ pub struct Options {
     /// each node is its own rack]
     #[arg(long)]
     pub racks: Option<u16>,
+    /// Put neighbouring nodes in one site, in this many sites. Fixed by the first run [default:
+    /// no sites]
+    #[arg(long)]
+    pub sites: Option<u16>,
     /// Fixed by the first run [default: 6]
     #[arg(long)]
     pub databases: Option<u32>,
@@ -98,6 +102,8 @@ pub struct Options {
     pub fleet: FleetSettings,
     #[command(flatten)]
     pub archive: candor_config::ArchiveOptions,
+    #[command(flatten)]
+    pub cold: candor_config::ColdOptions,
 }
 
 pub enum Ending {

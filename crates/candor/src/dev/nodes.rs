@@ -49,6 +49,7 @@ impl Nodes {
                 .with_context(|| format!("cannot start node {id}"))?;
             nodes.push(NodeEntry {
                 id,
+                site: config.cluster.members[&id].site.clone(),
                 pid,
                 data_dir: config.data_dir.clone(),
                 config: file,

@@ -11,7 +11,7 @@ use candor_config::DataFolder;
 use candor_config::certificates;
 use candor_config::{
     Cluster, Config, CoordinatorChoice, Delivery, Etcd, Limits, LinkKeys, Listen, Logins, Member,
-    OPERATOR, Proxies, Security, TlsFiles, number_racks, token_hash,
+    OPERATOR, Proxies, Security, TlsFiles, first_racks, site_mistakes, token_hash,
 };
 use candor_process::files::{self, FolderLock};
 use candor_replica::{NodeId, RepairSettings};
@@ -46,18 +46,23 @@ impl Plan {
         let mut listens: BTreeMap<_, _> = (1..).map(NodeId).zip(listens).collect();
         let member = |id, listen: Listen| Member {
             rack: identity.rack_of(id),
+            site: identity.site_of(id),
             peer: listen.peer.to_string(),
             admin: listen.admin.to_string(),
         };
         let first = listens.iter().map(|(&id, &it)| (id, member(id, it)));
         let mut members: BTreeMap<_, _> = first.collect();
-        let first_racks = number_racks(members.values().filter_map(|it| it.rack.as_ref()));
+        let first = Vec::from_iter(members.values());
+        if let Some(mistake) = site_mistakes(&first, &[]).pop() {
+            bail!(mistake);
+        }
+        let first_racks = first_racks(&first);
         let mut changes = stored_membership(dir);
         changes.added.retain(|id, _| !changes.removed.contains(id));
         listens.retain(|id, _| !changes.removed.contains(id));
         for (&id, member) in &changes.added {
             listens.extend(added_listen(member, options.tls).map(|it| (id, it)));
-            members.insert(id, member.clone());
+            members.extend(changes.added_member(id).map(|it| (id, it)));
         }
         let built_in = (options.etcd.is_empty()).then_some(SocketAddr::new(LOOPBACK, last_port));
         let cluster = Cluster {
@@ -81,6 +86,7 @@ impl Plan {
         };
         cluster.layout().validate()?;
         let archive = options.archive.table()?;
+        let cold = (options.cold).table(archive.as_ref(), identity.former_holder.clone())?;
         let earlier = earlier_configs(dir, listens.keys(), &cluster.keys.admin_token);
         let link_keys = (listens.keys().map(|&node| (node, link_key_of(dir, node)))).collect();
         // Nodes on other machines know the tokens that `node add` gave, and use their own.
@@ -119,6 +125,7 @@ impl Plan {
             events: Default::default(),
             repair: RepairSettings::default(),
             archive: archive.clone(),
+            cold: cold.clone(),
             cluster: given_to(node),
         });
         let nodes: Vec<_> = nodes.collect();
@@ -162,7 +169,12 @@ impl Plan {
                 .with_context(|| format!("cannot make {}", disk.display()))?;
         }
         let archive = self.nodes.iter().find_map(|it| it.archive.as_ref());
-        if let Some(folder) = archive.and_then(|it| Bucket::folder_of(&it.url)) {
+        let cold = self
+            .nodes
+            .iter()
+            .find_map(|it| it.cold.as_ref()?.url.as_ref());
+        let urls = archive.map(|it| &it.url).into_iter().chain(cold);
+        for folder in urls.filter_map(|it| Bucket::folder_of(it)) {
             // If this fails, the nodes say so, and take mail all the same.
             _ = std::fs::create_dir_all(folder);
         }

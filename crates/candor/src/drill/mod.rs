@@ -61,6 +61,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     let cluster = dev::Options {
         disks: None,
         racks: None,
+        sites: None,
         fleet: Default::default(),
         dir: folder.path().to_owned(),
         nodes: None,
@@ -74,6 +75,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         tls: false,
         faulty_disks: true,
         return_space: false,
+        cold: Default::default(),
         archive: ArchiveOptions {
             archive: Some(format!(
                 "file://{}/archive",

@@ -14,6 +14,11 @@ pub struct Race {
 }
 
 impl Race {
+    /// Starts with that candidate the next time, as if it had won.
+    pub fn prefer(&self, index: usize) {
+        self.last_winner.store(index, Ordering::Relaxed);
+    }
+
     /// Returns the first success, or else every failure. All candidates have been started within
     /// `start_all_within`. A slow one stays in the race, since the others may be as slow.
     pub async fn run<Candidate, T, E, Attempt>(
@@ -43,7 +48,7 @@ impl Race {
             };
             match finished {
                 Some((index, Ok(answer))) => {
-                    self.last_winner.store(index, Ordering::Relaxed);
+                    self.prefer(index);
                     return Ok(answer);
                 }
                 Some((_, Err(failure))) => failures.push(failure),

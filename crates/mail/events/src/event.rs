@@ -8,6 +8,7 @@ use std::time::Instant;
 
 use jiff::Timestamp;
 use serde::{Serialize, Serializer};
+use serde_json::{Map, Value};
 
 use crate::EventId;
 
@@ -141,10 +142,16 @@ pub enum Kind<'a> {
         action: &'a str,
         method: &'a str,
         path: &'a str,
+        /// What was asked for, as far as the path does not say.
+        #[serde(skip_serializing_if = "Map::is_empty")]
+        request: &'a Map<String, Value>,
         #[serde(skip_serializing_if = "Option::is_none")]
         status: Option<u16>,
         /// Its name.
         token: &'a str,
+        /// A search for one token's events relies on this following the name.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        token_domain: Option<&'a str>,
     },
 }
 

@@ -1,7 +1,7 @@
 //! Accounts, folders and messages on replicated pages.
 //!
 //! `api` is what a session may ask, `request` answers it as jobs over pages, and [`Database`] runs
-//! those jobs on a replica. This crate knows no wire protocol, and never looks inside a message.
+//! those jobs on a replica. This crate knows no wire protocol, and of a message's inside only its Message-ID.
 
 mod account;
 mod api;
@@ -17,6 +17,7 @@ mod outbox;
 mod quarantine;
 mod request;
 mod retention;
+mod scan;
 mod schema;
 mod summaries;
 mod tails;
@@ -25,15 +26,18 @@ mod testing;
 #[cfg(test)]
 mod tests;
 mod transfer;
+mod withdrawal;
 
 pub use api::*;
 pub use candor_tree::space::next_free_pages;
-pub use database::{Clock, Database, HasGrown, NodeShares, Output, Ticket};
+pub use database::{
+    Clock, Database, HasGrown, NodeShares, Output, Ticket, change_bytes, reply_bytes,
+};
 pub use folder::skips::{SKIPPED_UIDS, may_have_skipped};
 pub use folder::validity::{LIFT_STEP_SECONDS, lift as uid_validity_lift};
 pub use invariants::{BrokenInvariant, Leaks, check_invariants};
 pub use job::Stride;
-pub use offline::{LongChange, Offline, Unanswered};
+pub use offline::{LongChange, Offline, OrderMarks, Unanswered};
 pub use quarantine::{LostPage, MAX_REPORTED, Owner, QuarantineReport, QuarantinedMailbox};
 pub use retention::undone_holds::UndoneHolds;
 #[cfg(feature = "testing")]

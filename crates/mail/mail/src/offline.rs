@@ -2,6 +2,7 @@
 //!
 //! If the pages hold half of a long change, that is finished in memory first, as an active would finish it.
 
+mod orders;
 mod redirects;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,6 +16,7 @@ use crate::job::{Stop, Stride};
 use crate::request::{self, receipts};
 use crate::schema::{Holding, Intent, ReceiptId, keys, records};
 use crate::{Address, FolderId, Query, Refusal, Reply, Request};
+pub use orders::OrderMarks;
 
 /// 128 MiB, and several times what one job may touch.
 const MAX_LOADED_PAGES: usize = 8192;
@@ -30,6 +32,7 @@ pub struct Offline {
     changed: Images,
 }
 
+type Answered<T> = Result<T, Unanswered>;
 type Images = BTreeMap<PageId, Box<Payload>>;
 
 #[derive(Debug)]
@@ -179,6 +182,12 @@ impl Offline {
                 return Ok(());
             }
         }
+    }
+
+    fn attempt<T>(&self, job: impl FnOnce(&mut Attempt) -> Result<T, Stop>) -> Answered<T> {
+        let mut wanted = Vec::new();
+        let outcome = job(&mut Attempt::new(self, &mut wanted));
+        outcome.map_err(|stop| Unanswered::new(stop, wanted))
     }
 
     fn get(&self, page: PageId) -> Option<&Payload> {

@@ -42,7 +42,7 @@ pub use envelope::Envelope;
 pub use header::{Field, fields};
 pub use html::after_tag;
 pub use lexer::keywords;
-pub use message_id::MessageId;
+pub use message_id::{MessageId, bare_message_id};
 pub use parameters::Parameter;
 pub use scanner::{FlatPart, FlatScanner, MAX_DEPTH, Scanner};
 pub use structure::{Inside, Part, Section, Structure};

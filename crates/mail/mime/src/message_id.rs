@@ -31,6 +31,18 @@ impl MessageId {
     }
 }
 
+/// The first identifier in a field's value, without its brackets, quotes, blanks and comments.
+/// Unlike [`MessageId::all_in`] it takes an invalid one too, as senders of unwanted mail write them.
+pub fn bare_message_id(value: &[u8]) -> Vec<u8> {
+    let (mut lexer, mut text) = (Lexer::new(value), Vec::new());
+    read_inside(&mut lexer, &mut text);
+    while lexer.eat(b'<') {
+        text.clear();
+        read_inside(&mut lexer, &mut text);
+    }
+    text
+}
+
 fn read_inside(lexer: &mut Lexer, text: &mut Vec<u8>) {
     let is_plain = |byte: u8| !byte.is_ascii_whitespace() && !b"<>(\"".contains(&byte);
     loop {

@@ -6,6 +6,7 @@ mod contained;
 pub mod filter;
 pub mod imap;
 pub mod intake;
+mod kick;
 pub mod lmtp;
 pub mod managesieve;
 mod pace;
@@ -16,6 +17,7 @@ mod service;
 mod transport;
 
 pub use contained::is_panic_contained;
+pub use kick::{Kick, Kickable};
 pub use patience::Patience;
 pub use service::{Caller, Claim, Denial, Login, Lookout, MailService, Pass, Push, outcome_of};
 pub use transport::{Tls, Transport};

@@ -53,6 +53,11 @@ pub trait MailService: Clone + Send + Sync + 'static {
         candor_mail::LEVEL
     }
 
+    /// Whether some mail may lie in an object store, which can fail after a message's start has been read.
+    fn may_have_cold_mail(&self) -> bool {
+        false
+    }
+
     /// Refuses while a forcing or a restore may have undone an order that locked somebody out of the
     /// account. The default suits a service that never goes back.
     fn require_no_undone_lockout(
@@ -69,6 +74,11 @@ pub trait MailService: Clone + Send + Sync + 'static {
         _account: &Address,
     ) -> impl Future<Output = Result<(), Refusal>> + Send {
         async { Ok(()) }
+    }
+
+    /// One whose calls go behind those that clients wait for.
+    fn in_background(&self) -> Self {
+        self.clone()
     }
 
     /// One whose [`Self::call`] waits behind others' long changes only while `patience` lasts.

@@ -68,6 +68,7 @@ impl<S: MailService> Account<S> {
         let deadline = Instant::now() + RETRY_TIMEOUT;
         loop {
             match self.service.ask(&self.address, operation.clone()).await {
+                Err(Refusal::ObjectLost) => return Err(Error::ObjectLost),
                 Err(refusal) if refusal.is_temporary() && Instant::now() < deadline => {
                     sleep(RETRY_PAUSE).await;
                 }

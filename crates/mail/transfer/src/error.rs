@@ -31,6 +31,10 @@ pub enum Error {
     Diverged(String),
     #[error("Candor answered: {0}")]
     Refused(Refusal),
+    #[error(
+        "no holder of cold mail has one of its messages. `candor user salvage` writes all the others, and names it"
+    )]
+    ObjectLost,
     #[error("Candor's answer makes no sense: {0}")]
     BadAnswer(&'static str),
     #[error("folder {name:?}: {problem}")]

@@ -38,10 +38,10 @@ impl<S: MailService> Account<S> {
         }
     }
 
-    /// Without what the account's owner has deleted under a legal hold.
+    /// Without what the account's owner has deleted under a legal hold, and what is withdrawn.
     pub async fn hidden_by_passes(&self) -> Result<Vec<HiddenMessage>> {
         let mut hidden = self.hidden().await?;
-        hidden.retain(|it| !it.id.is_kept_by_hold());
+        hidden.retain(|it| it.id.is_hidden_by_transfer());
         Ok(hidden)
     }
 

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use candor_mail::{Answer, FolderOrigin, ModSeq, Phase, Step};
-use candor_mail::{Uid, UidValidity};
+use candor_mail::{Uid, UidValidity, ValidityMark};
 use candor_protocol::MailService;
 
 use crate::cut_over::marks_deleted;
@@ -26,8 +26,8 @@ pub struct MigrationPass<'p> {
     pub may_delete: bool,
     /// No app has used the account on this cluster, though no record may show that.
     pub is_vouched_for: bool,
-    /// Folders may bring UIDVALIDITYs so high that a forcing or a restore can lower them.
-    pub takes_high_validities: bool,
+    /// Folders whose UIDVALIDITYs are too high to be kept may get new ones.
+    pub renumbers_high_validities: bool,
     /// For a source without MODSEQs. Clients may remember some from that server all the same, so this
     /// should be above any that it can have given: the time in milliseconds is.
     pub first_modseq: ModSeq,
@@ -87,8 +87,15 @@ impl MigrationPass<'_> {
         let settled = plan.settled_names();
         // New folders are closed before any is filled. A missing one would look deleted to a client.
         // The highest is first, so that a fresh UIDVALIDITY is none of the others'.
+        // Those that are too high to be kept need one, and come last.
         let mut closing = Vec::from_iter(&mut plan.folders);
-        closing.sort_by_key(|it| Reverse(it.source.uid_validity.0));
+        closing.sort_by_key(|it| {
+            let validity = it.source.uid_validity.0;
+            (
+                validity > ValidityMark::HIGHEST_COVERED.0,
+                Reverse(validity),
+            )
+        });
         for folder in closing {
             let name = folder.source.name.clone();
             (close_unless_whole(steps, folder).await).map_err(Error::in_folder(&name))?;
@@ -113,9 +120,12 @@ impl MigrationPass<'_> {
             if let Some(here) = &folder.here
                 && source_validity(here) != here.folder.uid_validity
             {
+                let why = match source_validity(here).0 > ValidityMark::HIGHEST_COVERED.0 {
+                    true => "which is too high to be kept. Apps",
+                    false => "under which apps may know other mail. They",
+                };
                 outcome.left_out.insert(Omitted::Identity.of(format!(
-                    "the UIDVALIDITY of folder {name:?}, under which apps may know other mail. \
-                     They fetch that folder again"
+                    "the UIDVALIDITY of folder {name:?}, {why} fetch that folder again"
                 )));
                 outcome.renumbered.insert(name, here.folder.uid_validity);
             }

@@ -142,7 +142,7 @@ fn plan(
             ));
         }
     }
-    if !pass.takes_high_validities {
+    if !pass.renumbers_high_validities {
         clashes.extend(high_validity_clash(&pairs));
     }
     let (kept, deletions): (Vec<_>, Vec<_>) =
@@ -221,8 +221,8 @@ fn high_validity_clash(pairs: &[(&SourceFolder, Option<FolderOrigin>)]) -> Optio
         more => format!(", as do {more} more"),
     };
     Some(format!(
-        "folder {:?} has a UIDVALIDITY above {limit}{others}, which a forced activation or a restore \
-         could lower (give it a lower one at the source, or --accept-high-validities keeps it)",
+        "folder {:?} has a UIDVALIDITY above {limit}{others}, which leaves no room for forced activations \
+         and restores (give it a lower one at the source, or --renumber-high-validities does so here)",
         first.name
     ))
 }

@@ -7,7 +7,7 @@ use crate::tally::{Placed, Tally};
 use crate::{COPIES, Fleet};
 
 /// The preferred active comes first. Each new database is taken to need `log_bytes`, and its share of
-/// the mail. `None` if fewer than three racks have a node that can take one.
+/// the mail. `None` if fewer than three racks, or too few sites, have a node that can take one.
 pub fn place_new(fleet: &Fleet, count: usize, log_bytes: u64) -> Option<Vec<[NodeId; COPIES]>> {
     let mail = fleet
         .databases
@@ -21,9 +21,9 @@ pub fn place_new(fleet: &Fleet, count: usize, log_bytes: u64) -> Option<Vec<[Nod
             let is_allowed = |&node: &usize| {
                 tally.node(node).takes_copies()
                     && tally.room_bytes[node] > bytes
-                    && chosen
-                        .iter()
-                        .all(|&it| tally.node(it).rack != tally.node(node).rack)
+                    && (tally.spread)
+                        .crowding(tally.node(node), chosen.iter().map(|&it| tally.node(it)))
+                        .is_none()
             };
             let cost = |&node: &usize| {
                 let strangers = || chosen.iter().filter(|&&it| tally.shared(it, node) == 0);

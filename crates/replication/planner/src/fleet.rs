@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use candor_replica::NodeId;
+use candor_replica::{NodeId, SiteId};
 
 /// Of each database.
 pub const COPIES: usize = 3;
@@ -26,6 +26,9 @@ pub struct Fleet {
 pub struct Node {
     pub id: NodeId,
     pub rack: RackId,
+    pub site: Option<SiteId>,
+    /// An operator has said that its site will not be back. It is draining too.
+    pub is_site_gone: bool,
     pub health: Health,
     /// An operator wants no copy here.
     pub is_draining: bool,

@@ -10,6 +10,7 @@ mod fleet;
 mod plan;
 mod rebalance;
 mod refusals;
+mod sites;
 mod swaps;
 mod tally;
 
@@ -18,4 +19,5 @@ pub use first::{ROUNDS, first_placement, first_placement_in_rounds};
 pub use fleet::{COPIES, Database, Fleet, Health, Node, Policy, RackId};
 pub use plan::{ABSENT_TARGET_TIMEOUT, Obstacle, Plan, PlannedMove, Reason, plan};
 pub use refusals::{DrainRefusal, StopRisk, check_drain, stop_risks};
+pub use sites::{Crowding, Spread};
 pub use tally::MAX_PARTNERS;

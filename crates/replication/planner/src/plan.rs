@@ -1,13 +1,13 @@
 //! What should move, where to, and what of that may begin now.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use candor_disk::DatabaseId;
-use candor_replica::NodeId;
+use candor_replica::{NodeId, SiteId};
 
 use crate::tally::{Placed, Shortage, Tally};
-use crate::{Database, Fleet, Health, Policy, rebalance};
+use crate::{COPIES, Crowding, Database, Fleet, Health, Node, Policy, Spread, rebalance, sites};
 
 /// Long enough for a restart of the node that a copy is moving to.
 pub const ABSENT_TARGET_TIMEOUT: Duration = Duration::from_secs(120);
@@ -23,6 +23,8 @@ pub struct Plan {
     pub queued: Vec<PlannedMove>,
     pub cancel: Vec<DatabaseId>,
     pub prefer: Vec<(DatabaseId, NodeId)>,
+    /// These are to be preferred, and to take over at once: see [`Spread::lone_copy`].
+    pub lead: Vec<(DatabaseId, NodeId)>,
     /// Copies that should leave these nodes, and cannot yet.
     pub blocked: Vec<(DatabaseId, NodeId, Obstacle)>,
     /// Evening out was asked for, and has nothing left to do.
@@ -43,7 +45,8 @@ pub enum Reason {
     NodeDown,
     BadDisk,
     Drain,
-    SharedRack,
+    /// It shares a rack or a site.
+    Crowded,
     Rebalance,
 }
 
@@ -51,9 +54,11 @@ pub enum Reason {
 pub enum Obstacle {
     #[error("so many nodes are down that it may be the network; draining a node overrides that")]
     MassFailure,
+    #[error("its whole site is down, and is waited for; `candor site gone` overrides that")]
+    SiteDown,
     #[error("the database has no active copy")]
     NoActive,
-    #[error("no node in a suitable rack is up and takes copies")]
+    #[error("no node in a suitable rack or site is up and takes copies")]
     NoTarget,
     #[error("no suitable node has room")]
     NoRoom,
@@ -66,6 +71,7 @@ impl Plan {
             && self.queued.is_empty()
             && self.cancel.is_empty()
             && self.prefer.is_empty()
+            && self.lead.is_empty()
             && !self.is_balanced
     }
 }
@@ -82,6 +88,7 @@ pub fn plan(fleet: &Fleet, policy: &Policy) -> Plan {
             (None, Some((reason, from))) if planner.tally.placed[number].is_some() => {
                 needs.push((database.healthy_copies(), reason, number, from));
             }
+            (None, None) => planner.prefer_lone_copy(number),
             _ => {}
         }
     }
@@ -103,6 +110,7 @@ pub(crate) struct Planner<'a> {
     pub plan: Plan,
     pub policy: Policy,
     is_mass_failure: bool,
+    sites_awaited: BTreeSet<SiteId>,
     pub in_motion: u32,
     sending: BTreeMap<Option<NodeId>, u32>,
     receiving: BTreeMap<NodeId, u32>,
@@ -111,14 +119,18 @@ pub(crate) struct Planner<'a> {
 impl<'a> Planner<'a> {
     fn new(fleet: &'a Fleet, policy: &Policy) -> Self {
         let tally = Tally::new(fleet);
+        let sites_awaited = sites::sites_awaited(&fleet.nodes);
+        // A site that is down has a rule of its own, and must not hold up rebuilds in the others.
         let is_missed = |&node: &usize| {
             tally.node(node).health != Health::Well
+                && !(tally.node(node).site).is_some_and(|it| sites_awaited.contains(&it))
                 && !tally.node(node).is_draining
                 && tally.copies[node] > 0
         };
         let missed = (0..fleet.nodes.len()).filter(is_missed).count();
         let mut planner = Self {
             is_mass_failure: missed > FEW_NODES.max(fleet.nodes.len() / 4),
+            sites_awaited,
             tally,
             plan: Plan::default(),
             policy: *policy,
@@ -141,6 +153,25 @@ impl<'a> Planner<'a> {
         *self.receiving.entry(to).or_default() += 1;
     }
 
+    fn prefer_lone_copy(&mut self, number: usize) {
+        let database = &self.tally.fleet.databases[number];
+        if let Some(placed) = self.tally.placed[number]
+            && let Some(lone) = self
+                .tally
+                .lone_copy(&placed)
+                .filter(|&it| it != placed.preferred)
+            && database.active.is_some()
+            && database.healthy_copies() == COPIES
+        {
+            (self.plan.lead).push((DatabaseId(number as u32), self.tally.node(lone).id));
+        }
+    }
+
+    /// Its site is down. Copying all of that elsewhere, and later back, would take days.
+    fn awaits_site_of(&self, node: &Node) -> bool {
+        !node.is_draining && node.site.is_some_and(|it| self.sites_awaited.contains(&it))
+    }
+
     /// The copy that should leave first, and why.
     fn need(&self, database: &Database) -> Option<(Reason, usize)> {
         let [a, b, c] = database.copies.map(|it| self.tally.index_of(it));
@@ -159,12 +190,13 @@ impl<'a> Planner<'a> {
                 Health::BadDisk(_) if is_overdue => Reason::BadDisk,
                 _ if database.is_beyond_repair[rank] => Reason::BadDisk,
                 _ if node.is_draining => Reason::Drain,
-                _ if self.tally.shares_rack(&placed, index, index) => Reason::SharedRack,
+                _ if self.tally.is_crowded(&placed, index, index) => Reason::Crowded,
                 _ => return None,
             };
-            Some((reason, is_healthy, index == preferred, index))
+            let can_wait = self.awaits_site_of(node) || reason == Reason::Crowded;
+            Some((can_wait, reason, is_healthy, index == preferred, index))
         };
-        let (reason, _, _, index) = (0..copies.len()).filter_map(reason).min()?;
+        let (_, reason, _, _, index) = (0..copies.len()).filter_map(reason).min()?;
         Some((reason, index))
     }
 
@@ -183,10 +215,23 @@ impl<'a> Planner<'a> {
             Health::Down(_) => ABSENT_TARGET_TIMEOUT.min(self.policy.rebuild_after),
             _ => self.policy.rebuild_after,
         };
-        let is_lost = |(reason, node)| reason == Reason::NodeDown && node != from;
+        let is_lost = |(reason, node)| {
+            reason == Reason::NodeDown
+                && node != from
+                && (database.healthy_copies() <= 1 || !self.awaits_site_of(self.tally.node(node)))
+        };
+        // It began while the database had one healthy copy, and would have to be undone.
+        let staying = database.copies.iter().filter(|&&it| it != source.id);
+        let staying = staying.filter_map(|&it| Some(self.tally.node(self.tally.index_of(it)?)));
+        let is_needless = self.awaits_site_of(source)
+            && database.healthy_copies() > 1
+            && self.tally.spread.crowding(target, staying).is_some();
         let blocks_rebuild = source.is_up() && need.is_some_and(is_lost);
         database.active.is_some()
-            && (target.is_draining || target.has_been_unwell_for(timeout) || blocks_rebuild)
+            && (target.is_draining
+                || target.has_been_unwell_for(timeout)
+                || blocks_rebuild
+                || is_needless)
     }
 
     fn replace(&mut self, number: usize, from: usize, reason: Reason) -> Result<(), Obstacle> {
@@ -194,19 +239,24 @@ impl<'a> Planner<'a> {
         if database.active.is_none() {
             return Err(Obstacle::NoActive);
         }
+        let is_last_copy = database.healthy_copies() <= 1;
+        if self.awaits_site_of(node) && !is_last_copy {
+            return Err(Obstacle::SiteDown);
+        }
         let longer = self.policy.rebuild_after.saturating_mul(HOLD_BACK_FACTOR);
-        let cannot_wait = database.healthy_copies() <= 1 || node.has_been_unwell_for(longer);
+        let cannot_wait = is_last_copy || node.has_been_unwell_for(longer);
         if self.is_mass_failure && !cannot_wait && !node.is_draining {
             return Err(Obstacle::MassFailure);
         }
-        let target = |may_share_rack| {
-            (self.tally).target(number, from, may_share_rack, self.policy.moves_per_node)
+        // Two copies in one rack beat two copies in all. They part again when they can.
+        // All three are never in one site: only an operator lets one site serve alone.
+        let is_lost = reason == Reason::NodeDown && (!node.is_draining || node.is_site_gone);
+        let tolerated = match self.tally.spread {
+            _ if !is_lost => None,
+            Spread::OverThreeSites if !is_last_copy => None,
+            _ => Some(Crowding::SharedRack),
         };
-        let to = match target(false) {
-            // Two copies in one rack beat two copies in all. They part again when they can.
-            Err(_) if reason == Reason::NodeDown && !node.is_draining => target(true),
-            found => found,
-        };
+        let to = (self.tally).target(number, from, tolerated, self.policy.moves_per_node);
         let to = to.map_err(|shortage| match shortage {
             Shortage::Nodes => Obstacle::NoTarget,
             Shortage::Room => Obstacle::NoRoom,

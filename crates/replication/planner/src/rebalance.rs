@@ -64,7 +64,7 @@ fn best_move_to(planner: &Planner, to: usize, has_moved: &[bool]) -> Option<(usi
         };
         for from in placed.copies.into_iter().filter(|&it| is_fuller(it)) {
             if best.is_some_and(|(fullest, _, _, _)| Reverse(tally.copies[from]) > fullest)
-                || tally.shares_rack(&placed, from, to)
+                || tally.is_crowded(&placed, from, to)
                 || !tally.has_room(number, to)
                 || tally.excess_partners(&placed, from, to) > 0
                 || !planner.may_send(&tally.fleet.databases[number])
@@ -82,9 +82,9 @@ fn best_move_to(planner: &Planner, to: usize, has_moved: &[bool]) -> Option<(usi
 fn even_out_actives(planner: &mut Planner) {
     let tally = &planner.tally;
     let placed = || {
-        (0..)
-            .zip(&tally.placed)
-            .filter_map(|(id, it)| Some((id, (*it)?)))
+        let all = (0..).zip(&tally.placed);
+        let known = all.filter_map(|(id, it)| Some((id, (*it)?)));
+        known.filter(|(_, it)| tally.lone_copy(it).is_none())
     };
     let copies: Vec<_> = placed().map(|(_, it)| it.copies).collect();
     let mut actives: Vec<_> = placed().map(|(_, it)| it.preferred).collect();

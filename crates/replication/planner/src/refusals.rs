@@ -6,7 +6,7 @@ use candor_disk::DatabaseId;
 use candor_replica::NodeId;
 
 use crate::tally::Tally;
-use crate::{COPIES, Fleet};
+use crate::{COPIES, Fleet, Spread};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DrainRefusal {
@@ -22,7 +22,12 @@ pub enum DrainRefusal {
          node that is up, well and not draining"
     )]
     TooFewRacks(usize),
-    #[error("no node in a suitable rack has room for a copy of database {0}")]
+    #[error(
+        "a site would be left without a node that is up, well and not draining. To give up a \
+         whole site, see `candor site gone`"
+    )]
+    LastOfSite,
+    #[error("no node in a suitable rack or site has room for a copy of database {0}")]
     NoRoom(DatabaseId),
 }
 
@@ -39,10 +44,16 @@ pub fn check_drain(fleet: &Fleet, node: NodeId) -> Result<(), DrainRefusal> {
         _ => {}
     }
     let mut tally = Tally::new(&fleet);
+    let sites = BTreeSet::from_iter(left().map(|it| it.site)).len();
+    match tally.spread {
+        Spread::OverThreeSites if sites < COPIES => return Err(DrainRefusal::LastOfSite),
+        Spread::OverTwoSites if sites < 2 => return Err(DrainRefusal::LastOfSite),
+        _ => {}
+    }
     for number in 0..fleet.databases.len() {
         let copies = tally.placed[number].into_iter().flat_map(|it| it.copies);
         for from in copies.filter(|&it| fleet.nodes[it].is_draining) {
-            let to = tally.target(number, from, false, u32::MAX);
+            let to = tally.target(number, from, None, u32::MAX);
             let to = to.map_err(|_| DrainRefusal::NoRoom(DatabaseId(number as u32)))?;
             tally.shift(number, from, to);
         }

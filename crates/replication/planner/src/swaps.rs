@@ -47,7 +47,7 @@ fn best_swap(
                 placed.copies.contains(&from)
                     && !has_moved[number]
                     && !placed.copies.contains(&to)
-                    && !tally.shares_rack(&placed, from, to)
+                    && !tally.is_crowded(&placed, from, to)
                     && tally.has_room(number, to)
                     && tally.excess_partners(&placed, from, to) == 0
             })

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use candor_replica::NodeId;
 
 use crate::first::scramble;
-use crate::{COPIES, Fleet, Node};
+use crate::{COPIES, Crowding, Fleet, Node, Spread};
 
 /// A node's *partners* share a database with it. Only a copy that must move, and has no other
 /// target, takes a node beyond this.
@@ -14,6 +14,7 @@ pub const MAX_PARTNERS: u32 = 64;
 
 pub(crate) struct Tally<'a> {
     pub fleet: &'a Fleet,
+    pub spread: Spread,
     index: BTreeMap<NodeId, usize>,
     /// By database. `None` if it names an unknown node.
     pub placed: Vec<Option<Placed>>,
@@ -67,6 +68,7 @@ impl<'a> Tally<'a> {
         let room = |node: &Node| node.room_bytes.unwrap_or(u64::MAX);
         let mut tally = Self {
             fleet,
+            spread: Spread::of(&fleet.nodes),
             index: fleet.nodes.iter().map(|it| it.id).zip(0..).collect(),
             placed: vec![None; fleet.databases.len()],
             copies: vec![0; nodes],
@@ -146,9 +148,22 @@ impl<'a> Tally<'a> {
         self.shared[one * self.copies.len() + other]
     }
 
-    /// Whether `node`'s rack has one of the copies, besides that on `leaving`.
-    pub fn shares_rack(&self, placed: &Placed, leaving: usize, node: usize) -> bool {
-        (placed.others(leaving)).any(|other| self.node(other).rack == self.node(node).rack)
+    /// How a copy on `node` would crowd the others, besides that on `leaving`.
+    pub fn crowding(&self, placed: &Placed, leaving: usize, node: usize) -> Option<Crowding> {
+        let others = placed.others(leaving).map(|it| self.node(it));
+        self.spread.crowding(self.node(node), others)
+    }
+
+    /// See [`Spread::lone_copy`].
+    pub fn lone_copy(&self, placed: &Placed) -> Option<usize> {
+        let rank = self
+            .spread
+            .lone_copy(&placed.copies.map(|it| self.node(it)))?;
+        Some(placed.copies[rank])
+    }
+
+    pub fn is_crowded(&self, placed: &Placed, leaving: usize, node: usize) -> bool {
+        self.crowding(placed, leaving, node).is_some()
     }
 
     pub fn has_most_partners(&self, node: usize) -> bool {
@@ -177,22 +192,24 @@ impl<'a> Tally<'a> {
     }
 
     /// The best node for the copy that is to leave `from`. A node receives `turn` copies at a time.
+    /// No crowding is worse than `tolerated`.
     pub fn target(
         &self,
         database: usize,
         from: usize,
-        may_share_rack: bool,
+        tolerated: Option<Crowding>,
         turn: u32,
     ) -> Result<usize, Shortage> {
         let placed = &self.placed[database].expect("only placed databases move");
         let is_allowed = |&node: &usize| {
             self.node(node).takes_copies()
                 && !placed.copies.contains(&node)
-                && (may_share_rack || !self.shares_rack(placed, from, node))
+                && self.crowding(placed, from, node) <= tolerated
         };
         let cost = |&node: &usize| {
             let strangers = placed.others(from).filter(|&it| self.shared(it, node) == 0);
             (
+                self.crowding(placed, from, node),
                 self.excess_partners(placed, from, node),
                 // Otherwise one empty node would get a whole rebuild, and take a day over it.
                 self.arriving[node] / turn,

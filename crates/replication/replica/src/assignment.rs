@@ -4,7 +4,7 @@ use std::fmt;
 use candor_store::Epoch;
 use serde::{Deserialize, Serialize};
 
-use crate::{CleanStop, DataFolderId, InstanceId, Member, Move, NotedCommit};
+use crate::{CleanStop, DataFolderId, Guarantors, InstanceId, Member, Move, NotedCommit};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(pub u32);
@@ -41,6 +41,9 @@ pub struct Assignment {
     /// run at format level 6.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stand_ins: Option<Box<[NodeId]>>,
+    /// With two sites: the disks of which each commit and each read needs one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub guarantors: Option<Box<Guarantors>>,
     /// What was committed when an acker or a stand-in was last dropped. A failover no longer waits for it,
     /// unless the others have lost some of this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -107,6 +110,7 @@ impl Assignment {
             earlier_timelines: None,
             ackers: copies[1..].to_vec(),
             stand_ins: None,
+            guarantors: None,
             commit_at_drop: None,
             skips: 0,
             members: BTreeMap::new(),

@@ -21,6 +21,7 @@ use crate::invariant::invariant;
 use crate::joining::Verification;
 use crate::repair::{Cases, Pacer};
 use crate::space::Footprint;
+use crate::stand_in::LogHolders;
 use crate::standing::Standing;
 use crate::vouch::Quorum;
 use crate::{
@@ -66,10 +67,15 @@ pub(crate) struct Context {
     /// As the gauge last heard it.
     footprint: Footprint,
     pub cases: Cases,
+    pub holders: LogHolders,
     /// As of the last patrol.
     pub disk_lies: bool,
+    /// As of the last patrol: [`Health::far_nodes`].
+    pub far_nodes: std::sync::Arc<BTreeSet<NodeId>>,
     /// The other two copies have the log up to here. It is zero unless both are known to be sound.
     pub sound_through: Position,
+    /// How far an active's node has its log in `stand-in/`, while that can take the twin's place.
+    pub saved_in_own_files: Option<Position>,
     /// A seed is about to discard the ring, whose log must be in segments first.
     pub saves_ring: bool,
     /// As of the last patrol.
@@ -78,6 +84,7 @@ pub(crate) struct Context {
     pub up: BTreeSet<NodeId>,
     /// All of the cluster's.
     pub nodes: Arc<[NodeInfo]>,
+    pub sites: crate::Sites,
     /// The cluster's format level, as far as the node knows it.
     pub level: u64,
     pub actions: VecDeque<Action>,
@@ -130,8 +137,11 @@ impl Context {
             footprint: Footprint::default(),
             pacer,
             cases: Cases::default(),
+            holders: LogHolders::default(),
             disk_lies: false,
+            far_nodes: Default::default(),
             sound_through: Position(0),
+            saved_in_own_files: None,
             saves_ring: false,
             cannot_keep_last_source: false,
             me,
@@ -157,6 +167,7 @@ impl Context {
             now: Duration::ZERO,
             up: BTreeSet::new(),
             nodes: Arc::new([]),
+            sites: Default::default(),
             level: 0,
             actions: VecDeque::new(),
             trusted: Sabotage::TrustRestartedDisk.is_on(),
@@ -189,6 +200,11 @@ impl Context {
 
     pub fn promised(&self) -> Epoch {
         self.promised.0
+    }
+
+    /// The node that has the latest promise.
+    pub fn leader(&self) -> Option<NodeId> {
+        self.promised.1.map(|(node, _)| node)
     }
 
     /// Promises `epoch` to one instance on `node`, unless that would break an earlier promise.

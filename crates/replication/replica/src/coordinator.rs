@@ -91,7 +91,12 @@ impl Coordinator {
             self.ask_again();
         }
         self.last_hints = [Some(version), self.last_hints[0]];
-        self.wants_read |= (self.known.as_ref()).is_none_or(|known| known.version != version);
+        // The watch often shows a copy's own swap before the answer does. A read after that answer
+        // would hold up its next swap.
+        let is_own =
+            |it: &_| matches!(it, CoordinatorRequest::Swap { new, .. } if new.version == version);
+        let is_known = (self.known.as_ref()).is_some_and(|known| known.version == version);
+        self.wants_read |= !is_known && !self.in_flight.as_ref().is_some_and(is_own);
     }
 
     /// The coordinator is in reach again, so a request that was sent before is not waited for.
@@ -200,4 +205,35 @@ pub(crate) enum Answer {
     /// The proposal is now the record.
     Swapped(Assignment),
     Current(Assignment),
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::NodeId;
+
+    /// The request that follows a swap, if the watch shows a record so many versions later meanwhile.
+    fn request_after_swap(versions_later: u64) -> Option<CoordinatorRequest> {
+        let old = Assignment::new([1, 2, 3].map(NodeId).into());
+        let (assignment, now) = (old.successor(), Duration::ZERO);
+        let mut coordinator = Coordinator {
+            known: Some(old),
+            ..Coordinator::default()
+        };
+        coordinator.propose(assignment.clone());
+        coordinator.next_request(now).unwrap();
+        coordinator.hinted(assignment.version + versions_later);
+        let reply = CoordinatorReply {
+            assignment,
+            noted_commit: NotedCommit::default(),
+        };
+        coordinator.answered(Some(reply), now);
+        coordinator.next_request(now)
+    }
+
+    #[test]
+    fn the_watch_prompts_a_read_unless_it_shows_the_swap_in_flight() {
+        assert!(request_after_swap(0).is_none());
+        assert!(request_after_swap(1).is_some());
+    }
 }

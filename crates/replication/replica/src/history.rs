@@ -2,7 +2,7 @@
 //!
 //! A fork uses the same epochs and versions again, so comparing those numbers proves nothing.
 
-use candor_store::{EpochId, Position, Run, Store};
+use candor_store::{Epoch, EpochId, Position, Run, Store};
 use serde::{Deserialize, Serialize};
 
 use crate::failover::is_only_opened;
@@ -45,6 +45,21 @@ impl EpochHistory {
             && common_end(&self.runs, &other.runs) >= other.known_commit.min(end)
     }
 
+    /// Whether this log also has each record that `other` has beyond a hole. [`Self::includes`] takes
+    /// those for a tail that was cut, which holds only if this is the active's.
+    pub fn has_islands_of(&self, other: &Self) -> bool {
+        let own = || self.runs.iter().chain(&self.islands);
+        (other.islands.iter()).all(|its| {
+            own().any(|it| it.epoch == its.epoch && it.start <= its.start && it.end >= its.end)
+        })
+    }
+
+    /// The latest that the files are known to have reached, beyond a hole too. `None` if they are new.
+    pub(crate) fn last_epoch(&self) -> Option<Epoch> {
+        let epochs = self.runs.iter().chain(&self.islands).map(|it| it.epoch);
+        (epochs.max()).or((self.known_commit > Position::START).then_some(Epoch(0)))
+    }
+
     /// Whether both logs have changes of their own in the last timeline that they share.
     /// A forcing that keeps a former active's uncommitted tail leads to that.
     pub fn forks_within_a_timeline(&self, other: &[Run]) -> bool {
@@ -73,7 +88,7 @@ impl EpochHistory {
 
 #[cfg(test)]
 mod tests {
-    use candor_store::{Epoch, Record};
+    use candor_store::Record;
 
     use super::*;
     use crate::context::Context;
@@ -117,6 +132,16 @@ mod tests {
         let mut beyond_a_hole = history(&[(1, 4), (2, 3)], 4);
         beyond_a_hole.islands = beyond_a_hole.runs.split_off(1);
         assert!(!active.includes(&beyond_a_hole));
+    }
+
+    #[test]
+    fn an_older_log_that_reaches_past_a_hole_lacks_what_lies_further_beyond_it() {
+        let mut damaged = history(&[(1, 3), (1, 1), (1, 5)], 9);
+        damaged.islands = damaged.runs.split_off(2);
+        damaged.runs.truncate(1);
+        let (older, whole) = (history(&[(1, 6)], 6), history(&[(1, 9)], 9));
+        assert!(older.includes(&damaged) && !older.has_islands_of(&damaged));
+        assert!(whole.has_islands_of(&damaged));
     }
 
     #[test]

@@ -170,6 +170,8 @@ pub enum Notice {
     TakingOverFromSuspect(NodeId, Evidence),
     #[error("taking over from node {0}, since this copy is the preferred one")]
     TakingBack(NodeId),
+    #[error("taking over from node {0}, whose site is far")]
+    TakingOverFromFarSite(NodeId),
     #[error("its copy on node {} is moving to node {}", .0.leaving, .0.joining)]
     MoveBegun(Move),
     #[error("its copy on node {} has moved to node {}", .0.leaving, .0.joining)]
@@ -199,6 +201,7 @@ impl Notice {
                 | Self::Seeding(_)
                 | Self::DiskWorksAgain
                 | Self::TakingBack(_)
+                | Self::TakingOverFromFarSite(_)
                 | Self::KeepingLog
                 | Self::MoveBegun(_)
                 | Self::MoveFinished(_)

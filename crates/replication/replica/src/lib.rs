@@ -7,12 +7,14 @@
 mod active;
 mod assignment;
 mod bridge;
+mod catch_up_budget;
 mod chores;
 mod context;
 mod coordinator;
 mod disk_waits;
 mod dismissed;
 mod failover;
+mod guarantors;
 mod health;
 mod history;
 mod identity;
@@ -22,9 +24,11 @@ mod joining;
 mod message;
 mod passive;
 mod placement;
+mod removal;
 mod repair;
 mod replica;
 mod roles;
+mod sites;
 mod space;
 mod stand_in;
 mod standing;
@@ -48,6 +52,7 @@ pub use coordinator::{CoordinatorReply, CoordinatorRequest, NotedCommit};
 pub use failover::{CleanStop, Stopping};
 pub use failover::{Confirmed, STAND_IN_QUORUM, SavedCommit, stand_ins};
 pub use failover::{Force, Loss, WaitReason, Waiting};
+pub use guarantors::Guarantors;
 pub use health::{
     Evidence, Health, HealthActions, HealthMessage, LogWrite, PacketCounts, Suspicion, Symptom,
 };
@@ -56,13 +61,17 @@ pub use identity::{DataFolderId, InstanceId, Member};
 pub use interface::{Action, Input, Notice, PATROL, Proof, SetAsidePages, TICK};
 pub use message::{Message, Witness};
 pub use placement::{Move, MoveOrder, MoveRefusal, Placement};
+pub use removal::{Clearance, Contents, OpeningPlan, OtherFolder, ReadFiles, SpareProof, Verdict};
 pub use repair::{
     Incident, LyingSpell, Pacer, RepairCounts, RepairSettings, RepairSource, SourceFailure,
 };
 pub use replica::{Holders, Replica};
+pub use sites::{SITES_LEVEL, SiteId, Sites};
 pub use space::{Fullness, NoRoom, Room, SpaceGauge, SpaceReport};
+pub use stand_in::{FILES as STAND_IN_FILES, LOG_FILES as STAND_IN_LOG_FILES};
 pub use stand_in::{FromStandIn, Handled, NodeInfo, StandIn, StandInFiles, ToStandIn};
-pub use stand_in::{STAND_IN_FILE_BYTES, THREE_DISK_LEVEL};
+pub use stand_in::{STAND_IN_BASE_BYTES, THREE_DISK_LEVEL, records_of_own_epoch, stand_in_room};
 pub use status::{CopyStatus, KeptLog, KeptLogAlarm, PassiveStatus, RoleName};
-pub use vouch::{Enrolment, NodeMemory, NotRestored, Poll, Seen, Vote, Voters, Watched};
+pub use vouch::{Ballot, Stance, Voter};
+pub use vouch::{Enrolment, NodeMemory, NotRestored, Poll, Seen, Vote, VoteBatch, Voters, Watched};
 pub use witnesses::Witnesses;

@@ -235,6 +235,7 @@ impl Assignment {
         self.copies.clone_from(&placement.copies);
         (self.placement_number, self.closing) = (placement.number, placement.closing);
         (self.active, self.moving, self.doubted) = (self.candidate, None, true);
+        self.guarantors = None;
     }
 }
 

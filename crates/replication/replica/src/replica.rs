@@ -84,6 +84,7 @@ impl Replica {
                     cx.notice(trouble.map_or(Notice::DiskWorksAgain, Notice::DiskTrouble));
                 }
                 cx.verify_if_joining(&self.role, &mut self.chores);
+                self.repair.heed_blame(cx);
                 self.repair.fetcher.patrol(cx);
                 self.repair.retention.patrol(cx);
                 if let Role::Active(active) = &mut self.role {
@@ -128,9 +129,9 @@ impl Replica {
                     active.coordinator_is_back();
                 }
             }
-            Input::Nodes(nodes) => cx.nodes = nodes,
+            Input::Nodes(nodes) => (cx.sites, cx.nodes) = (crate::Sites::of(&nodes), nodes),
             Input::StandIn(node, answer) => {
-                self.repair.log_patrol.hear_stand_in(cx, node, &answer.0);
+                self.repair.hear_stand_in(cx, node, &answer.0);
                 self.role.hear_stand_in(cx, node, answer.0);
             }
             Input::Noted(writer, commit, is_saved) => {
@@ -172,6 +173,7 @@ impl Replica {
 
     fn heed_health(&mut self) {
         self.cx.suspects = self.cx.health.suspects();
+        self.cx.far_nodes = self.cx.health.far_nodes();
         if let Role::Passive(passive) = &mut self.role {
             passive.consider_taking_over(&mut self.cx);
         }

@@ -80,6 +80,7 @@ impl Role {
         }
         cx.store.follow();
         (cx.sound_through, cx.saves_ring) = (Position(0), false);
+        cx.saved_in_own_files = None;
         cx.store.set_draining(false);
         cx.store.write_log_through(Position(u64::MAX));
         *self = next;
@@ -119,6 +120,8 @@ impl Role {
             Self::Active(active) => {
                 if !active.advance(cx) {
                     self.give_up(cx, "it could not open and publish the epoch");
+                } else if active.must_activate_alone(cx) {
+                    self.resign(cx, "it goes on alone, in a new epoch");
                 } else if active.awaits_only_diverged(cx) {
                     self.resign(
                         cx,

@@ -10,7 +10,7 @@
 //! | `Behind` | the same, but for four minutes at most. A change that would then be in doubt asks to be refused by receipt |
 //! | `Repairing` | send again at once, as a retry |
 //! | `NotBegun` | like `NotActive`, unless the deadline is near |
-//! | another copy is believed active | send there at once |
+//! | another copy is believed active, or a new epoch has begun | send there at once, unless its answer is awaited |
 //! | the deadline | done: "try again" |
 //!
 //! "Try again" is `InDoubt` if any sending of a change may have been run, or may still be.
@@ -183,7 +183,9 @@ impl Route {
                 call.fail(Refusal::Unavailable)
             }
             // A deposed active that is cut off from its passives never answers at all.
-            (Event::ActiveChanged, _) if self.active() != call.way.to => {
+            (Event::ActiveChanged, state)
+                if self.active() != call.way.to || matches!(state, State::Pausing { .. }) =>
+            {
                 call.stop_listening();
                 call.pause = FIRST_RETRY_PAUSE;
                 self.retry(call, Way::direct(self.active()))
@@ -225,6 +227,10 @@ impl Route {
         now: Duration,
         result: Result<Reply, Refusal>,
     ) -> Step {
+        if let Some(outage) = &mut self.outage {
+            outage.has_answered |=
+                !matches!(result, Err(Refusal::NotActive { .. } | Refusal::NotBegun));
+        }
         match result {
             Err(Refusal::NotActive {
                 try_instead,

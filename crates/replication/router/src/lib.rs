@@ -6,20 +6,25 @@
 //!
 //! A wrong guess at the active costs only time: a copy answers only what it can prove.
 //!
-//! Before any of that, [`Admission`] decides whether a client's operation may begin.
+//! Before any of that, the node's [`Scheduler`] decides whether a client's operation may begin, and when.
 
-mod admission;
 mod call;
+mod outage;
 mod route;
+mod scheduler;
 #[cfg(test)]
 mod tests;
 mod third_parties;
 mod way;
 mod witness;
 
-pub use admission::{ADMISSION_TICK, Admission, Applicant, Cause, Pass, SLOW_CALL_DURATION};
 pub use call::{CALL_TIMEOUT, Event, Links, PendingCall, Step};
+pub use outage::{Client, PROBE_AFTER};
 pub use route::Route;
+pub use scheduler::{
+    Applicant, Cause, Cost, Pace, Pass, Processor, SCHEDULER_TICK, SLOW_CALL_DURATION, Scheduler,
+    Spending, Turn, Verdict, Vitals,
+};
 pub use third_parties::{
     Party, THIRD_PARTY_DISK_TIMEOUT, THIRD_PARTY_TIMEOUT, ThirdParties, is_visible_change,
 };

@@ -6,6 +6,8 @@ use candor_mail::{CommitPoint, Era};
 use candor_replica::{Assignment, NodeId};
 use candor_store::{Epoch, Lsn};
 
+use crate::outage::Outage;
+
 /// Those of the record, and as many again that it may lack.
 const MAX_COPIES_KNOWN: usize = 6;
 
@@ -26,6 +28,7 @@ pub struct Route {
     pub(crate) seen: CommitPoint,
     confirmed: Lsn,
     pub(crate) failed_witness: Option<NodeId>,
+    pub(crate) outage: Option<Outage>,
 }
 
 impl Route {
@@ -45,10 +48,11 @@ impl Route {
             seen: CommitPoint::default(),
             confirmed: Lsn::NEVER,
             failed_witness: None,
+            outage: None,
         }
     }
 
-    /// The best guess. Whenever it changes, each pending call needs [`crate::Event::ActiveChanged`].
+    /// The best guess. Whenever it or the epoch changes, each pending call needs [`crate::Event::ActiveChanged`].
     pub fn active(&self) -> NodeId {
         self.active
     }

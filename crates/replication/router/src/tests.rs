@@ -7,7 +7,7 @@ use candor_replica::NodeId;
 use candor_store::{Epoch, Position};
 
 use crate::call::{FIRST_RETRY_PAUSE, MAX_WAIT_BEHIND};
-use crate::{CALL_TIMEOUT, Event, Links, PendingCall, Route, Step};
+use crate::{CALL_TIMEOUT, Client, Event, Links, PendingCall, Route, Step};
 
 const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 const TRY_AGAIN: Step = Step::Done(Err(Refusal::Unavailable));
@@ -261,4 +261,63 @@ fn it_stays_in_doubt_if_the_active_writes_no_receipt() {
         sender.now += CALL_TIMEOUT / 2;
     }
     assert_eq!(sender.refuse(Refusal::Behind), IN_DOUBT);
+}
+
+#[test]
+fn a_call_that_came_too_early_to_the_new_active_does_not_sit_out_its_pause() {
+    let mut sender = Sender::new();
+    sender.refuse(not_active(2, false));
+    sent_to(2, sender.wake());
+    sender.refuse(not_active(2, false));
+    sender.route.heard_of(Epoch(2), Some(NodeId(2)));
+    sent_to(2, sender.step(Event::ActiveChanged));
+    assert_eq!(sender.step(Event::ActiveChanged), Step::Wait);
+}
+
+impl Sender {
+    /// Whether a mail server and a person are refused, at that second and with so many copies in reach.
+    fn is_out(&mut self, second: u64, in_reach: u32) -> [bool; 2] {
+        let links = Links {
+            nodes: &NODES,
+            is_up: &|node| node.0 + in_reach > 3,
+            is_suspect: &|_| false,
+        };
+        let now = Duration::from_secs(second);
+        self.route.suspect_outage(now, links);
+        [Client::MailServer, Client::Person].map(|it| self.route.is_out_for(it, now, links))
+    }
+}
+
+#[test]
+fn a_database_is_out_after_a_whole_wait_and_sooner_for_mail_if_no_failover_can_help() {
+    for (in_reach, is_hopeless) in [(1, true), (2, false)] {
+        let mut sender = Sender::new();
+        assert_eq!(sender.is_out(0, in_reach), [false; 2]);
+        assert_eq!(sender.is_out(2, in_reach), [false; 2]);
+        sender.refuse(not_active(2, false));
+        assert_eq!(sender.is_out(3, in_reach), [is_hopeless, false]);
+        assert_eq!(sender.is_out(10, in_reach), [true; 2]);
+    }
+}
+
+#[test]
+fn clients_wait_again_once_a_copy_is_back_or_an_epoch_has_begun() {
+    let mut sender = Sender::new();
+    sender.is_out(0, 1);
+    assert_eq!(sender.is_out(20, 2), [false; 2]);
+    assert_eq!(sender.is_out(30, 2), [true; 2]);
+    sender.route.heard_of(Epoch(2), Some(NodeId(2)));
+    assert_eq!(sender.is_out(31, 2), [false; 2]);
+}
+
+#[test]
+fn probing_ends_with_any_answer_of_an_active_or_when_nobody_asks() {
+    let mut sender = Sender::new();
+    sender.is_out(0, 1);
+    assert!(sender.route.probes_again(Duration::from_secs(59)));
+    assert!(!sender.route.probes_again(Duration::from_secs(60)));
+    sender.is_out(100, 1);
+    sender.refuse(Refusal::Behind);
+    assert_eq!(sender.is_out(120, 1), [false; 2]);
+    assert!(!sender.route.probes_again(Duration::from_secs(120)));
 }

@@ -13,13 +13,22 @@ pub const WITNESS_TIMEOUT: Duration = Duration::from_millis(10);
 
 impl Route {
     /// `None` leaves the proof to the active. For its own node, its probe is the only round trip.
-    pub fn choose_witness(&self, call: &Call, way: Way, links: Links) -> Option<NodeId> {
+    pub fn choose_witness(
+        &self,
+        call: &Call,
+        way: Way,
+        links: Links,
+        distance_to: impl Fn(NodeId) -> Duration,
+    ) -> Option<NodeId> {
         let is_query = matches!(call.request.operation, Operation::Query(_));
         if !is_query || call.id.is_retry || way.through.is_some() || way.to == self.me {
             return None;
         }
         let ackers = self.assignment()?.ackers.iter().copied();
+        // The witness of an acker that is farther away would never be in time.
+        let reach = distance_to(way.to) + WITNESS_TIMEOUT;
         ackers
+            .filter(|&node| distance_to(node) < reach)
             .filter(|&node| node != way.to && (links.is_up)(node) && !(links.is_suspect)(node))
             .min_by_key(|&node| (Some(node) == self.failed_witness, node != self.me))
     }

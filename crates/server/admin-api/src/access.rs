@@ -2,16 +2,17 @@
 
 use std::time::SystemTime;
 
-use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
+use axum::{Extension, Json};
 use candor_auth::app_password;
 use candor_login::read_record;
 use candor_mail::{AccessEdit, AppPassword, Change};
 use serde::{Deserialize, Serialize};
 
 use super::error::parse_body;
+use super::routes::Holder;
 use super::{Admin, ApiError, Shared};
 
 #[derive(Serialize, Deserialize)]
@@ -39,16 +40,39 @@ pub struct ListedAppPassword {
 
 pub(super) async fn suspend(
     State(admin): Shared,
+    Extension(holder): Extension<Holder>,
     Path(address): Path<String>,
 ) -> Result<StatusCode, ApiError> {
-    edit(&admin, &address, AccessEdit::Suspend).await
+    let suspended = match holder.domain {
+        Some(_) => edit_for_domain(&admin, &address, AccessEdit::SuspendForDomain).await,
+        None => edit(&admin, &address, AccessEdit::Suspend).await,
+    };
+    // Some failures leave the suspension in force.
+    tokio::spawn(admin.hasten_stopped_redirects(address.parse()?));
+    suspended
 }
 
 pub(super) async fn resume(
     State(admin): Shared,
+    Extension(holder): Extension<Holder>,
     Path(address): Path<String>,
 ) -> Result<StatusCode, ApiError> {
-    edit(&admin, &address, AccessEdit::Resume).await
+    match holder.domain {
+        Some(_) => edit_for_domain(&admin, &address, AccessEdit::ResumeForDomain).await,
+        None => edit(&admin, &address, AccessEdit::Resume).await,
+    }
+}
+
+/// Its note would replace that of the operator's suspension, if a forcing has undone one.
+async fn edit_for_domain(
+    admin: &Admin,
+    address: &str,
+    order: AccessEdit,
+) -> Result<StatusCode, ApiError> {
+    let account = admin.account_named(&address.parse()?).await?;
+    let (notes, incarnation) = (admin.host().order_notes(), account.profile.incarnation);
+    (notes.require_no_undone_lockout(&account.first_address, Some(incarnation))).await?;
+    edit(admin, address, order).await
 }
 
 pub(super) async fn list(

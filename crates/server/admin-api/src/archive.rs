@@ -1,7 +1,7 @@
 //! How far behind the archive is, taking it over, flushing it, and verifying it.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use axum::Json;
 use axum::body::Bytes;
@@ -9,10 +9,9 @@ use axum::extract::{Path, State};
 use candor_archive::{ArchiveError, Mismatch, Status, Takeover, Verification};
 use candor_disk::DatabaseId;
 use candor_host::{Host, TakeoverError};
+use candor_operations::uploads::{ask_uploader, flush_one, saved_through};
 use candor_replica::NodeId;
-use candor_store::Lsn;
 use futures_util::future::join_all;
-use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
@@ -21,12 +20,8 @@ use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
 
 use super::error::parse_body;
-use super::status::Survey;
 use super::{ApiError, Shared};
 
-/// Long enough for a failover.
-const UPLOADER_TIMEOUT: Duration = Duration::from_secs(15);
-const POLL: Duration = Duration::from_millis(100);
 const DATABASES_AT_ONCE: usize = 64;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -52,13 +47,13 @@ pub(super) async fn status(host: &Host) -> Option<ArchiveStatus> {
 }
 
 pub(super) async fn status_within(host: &Host, limit: Duration) -> Option<ArchiveStatus> {
-    let url = host.archive()?.0.bucket().url();
+    let url = host.archiving().archive()?.0.bucket().url();
     let ask = async |&node: &NodeId| {
-        let told = tokio::time::timeout(limit, host.archive_status(node)).await;
+        let told = tokio::time::timeout(limit, host.archiving().archive_status(node)).await;
         (node, told.unwrap_or_default())
     };
     let mut databases = BTreeMap::new();
-    for (uploader, told) in join_all(host.nodes().iter().map(ask)).await {
+    for (uploader, told) in join_all(host.node().nodes().iter().map(ask)).await {
         for (id, status) in told {
             let archived = Archived {
                 id,
@@ -75,7 +70,7 @@ pub(super) async fn status_within(host: &Host, limit: Duration) -> Option<Archiv
     Some(ArchiveStatus {
         url,
         databases,
-        remnants: host.archive()?.0.known_remnants(),
+        remnants: host.archiving().archive()?.0.known_remnants(),
     })
 }
 
@@ -116,7 +111,7 @@ pub(super) async fn resume(State(admin): Shared) -> Result<Json<TakenOver>, ApiE
     let clear = async |id| {
         let applied = saved_through(host, id).await?.position;
         ask_uploader(host, id, |it| {
-            host.set_foreign_objects_aside(it, id, applied)
+            host.archiving().set_foreign_objects_aside(it, id, applied)
         })
         .await
     };
@@ -124,15 +119,15 @@ pub(super) async fn resume(State(admin): Shared) -> Result<Json<TakenOver>, ApiE
     // One database that is offline must not keep the others from going on.
     let counts: Vec<_> = counts.buffer_unordered(DATABASES_AT_ONCE).collect().await;
     done.objects_set_aside = counts.into_iter().sum::<Result<_, _>>()?;
-    if let Some((history, _)) = host.archive() {
+    if let Some((history, _)) = host.archiving().archive() {
         _ = history.count_remnants().await;
     }
     Ok(Json(done))
 }
 
 async fn take_over(host: &Host, takeover: Takeover) -> Result<TakenOver, ApiError> {
-    let (history, _) = host.archive().ok_or(ApiError::NoArchive)?;
-    match host.take_over_archive(history, takeover).await {
+    let (history, _) = host.archiving().archive().ok_or(ApiError::NoArchive)?;
+    match host.archiving().take_over_archive(history, takeover).await {
         Ok(()) => Ok(TakenOver {
             url: history.bucket().url(),
             objects_set_aside: 0,
@@ -155,40 +150,14 @@ pub(super) fn may_pass(error: &ArchiveError) -> bool {
 
 pub(super) async fn flush(State(admin): Shared) -> Result<Json<serde_json::Value>, ApiError> {
     let host = admin.host();
-    host.archive().ok_or(ApiError::NoArchive)?;
+    host.archiving().archive().ok_or(ApiError::NoArchive)?;
     let flushes = stream::iter(admin.all_databases().await?)
         .map(|id| async move { flush_one(host, id).await.map(drop) });
     let () = (flushes.buffer_unordered(DATABASES_AT_ONCE).try_collect()).await?;
+    admin.require_cold_mail_in_archive().await?;
     Ok(Json(
         serde_json::json!({ "databases": host.layout().database_count() }),
     ))
-}
-
-/// Returns how far the archive now reaches.
-pub(super) async fn flush_one(host: &Host, database: DatabaseId) -> Result<Lsn, ApiError> {
-    let asked_at = host.time_for_marks();
-    let through = saved_through(host, database).await?;
-    let flush = |node| host.flush_archive(node, database, through, asked_at);
-    ask_uploader(host, database, flush).await?;
-    Ok(through)
-}
-
-/// All that was saved before the call lies before this.
-pub(super) async fn saved_through(host: &Host, database: DatabaseId) -> Result<Lsn, ApiError> {
-    let deadline = Instant::now() + UPLOADER_TIMEOUT;
-    loop {
-        // A call that is answered proves that the active still is one, and has all that was saved.
-        if host.accounts(database, None).await.is_ok()
-            && let Some((_, leader)) = Survey::of_database(host, database).await.leader(database)
-        {
-            let (epoch, position) = (leader.epoch, leader.applied);
-            return Ok(Lsn { epoch, position });
-        }
-        if Instant::now() > deadline {
-            return Err(ApiError::Offline(database));
-        }
-        tokio::time::sleep(POLL).await;
-    }
 }
 
 pub(super) async fn verify(
@@ -196,37 +165,11 @@ pub(super) async fn verify(
     Path(id): Path<u32>,
 ) -> Result<Json<Verification>, ApiError> {
     let (host, database) = (admin.host(), admin.database(id)?);
-    host.archive().ok_or(ApiError::NoArchive)?;
-    let verified = ask_uploader(host, database, |node| host.verify_archive(node, database));
-    verified.await.map(Json)
-}
-
-/// Every copy is asked, and those that do not upload say so at once.
-async fn ask_uploader<T, F: Future<Output = Option<Result<T, String>>>>(
-    host: &Host,
-    database: DatabaseId,
-    ask: impl Fn(NodeId) -> F,
-) -> Result<T, ApiError> {
-    let mut waited = Duration::ZERO;
-    while waited < UPLOADER_TIMEOUT {
-        let copies = host.copies(database).into_iter();
-        let mut answers: FuturesUnordered<_> = copies.map(&ask).collect();
-        let mut problem = None;
-        while let Some(answer) = answers.next().await {
-            match answer {
-                Some(Ok(outcome)) => return Ok(outcome),
-                // Another copy may be standing in for that one.
-                Some(Err(it)) => problem = Some(it),
-                None => {}
-            }
-        }
-        if let Some(it) = problem {
-            return Err(ApiError::Archive(format!("database {database}: {it}")));
-        }
-        tokio::time::sleep(POLL).await;
-        waited += POLL;
-    }
-    Err(ApiError::Offline(database))
+    host.archiving().archive().ok_or(ApiError::NoArchive)?;
+    let verified = ask_uploader(host, database, |node| {
+        host.archiving().verify_archive(node, database)
+    });
+    Ok(Json(verified.await?))
 }
 
 /// A name, its help, and how to read it.
@@ -262,10 +205,10 @@ const GAUGES: &[Figure] = &[
 
 /// The gauges are of the databases that this node uploads.
 pub(super) fn add_metrics(registry: &mut Registry, host: &Host) {
-    let Some((history, _)) = host.archive() else {
+    let Some((history, _)) = host.archiving().archive() else {
         return;
     };
-    let uploaded = host.own_archive_status();
+    let uploaded = host.archiving().own_archive_status();
     for &(name, help, figure) in GAUGES {
         let family = Family::<[(&str, u32); 1], Gauge>::default();
         for (database, status) in &uploaded {

@@ -19,11 +19,14 @@ const GROWTH_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 impl Admin {
     /// Asks every node, and learns from them what this one has missed.
     pub(crate) async fn survey(&self, limit: Duration) -> Survey {
-        let survey = Survey::take_within(self.host(), &self.host().nodes(), limit).await;
+        let survey = Survey::take_within(self.host(), &self.host().node().nodes(), limit).await;
         let mut survey = survey.with_actives_beyond_cuts(self.host(), limit).await;
         let mut informed = self.holder_of_unknown_database(&survey);
         if !self.coordinator.is_reachable() {
-            let (known, mut most) = (self.host().nodes(), self.host().layout().database_count());
+            let (known, mut most) = (
+                self.host().node().nodes(),
+                self.host().layout().database_count(),
+            );
             let heard = known
                 .iter()
                 .copied()
@@ -70,7 +73,7 @@ impl Admin {
 
     /// A database takes no accounts until three nodes have it. So one of those answers, unless as many are silent.
     pub(crate) fn may_lack_databases(&self, survey: &Survey) -> bool {
-        let nodes = self.host().nodes();
+        let nodes = self.host().node().nodes();
         let silent = nodes.iter().filter(|&&it| survey.report(it).is_none());
         self.holder_of_unknown_database(survey).is_some()
             || survey.most_databases > self.host().layout().database_count()
@@ -87,7 +90,7 @@ impl Admin {
         }
         let extents = self
             .events
-            .extents(&self.host().nodes(), GROWTH_ANSWER_TIMEOUT)
+            .extents(&self.host().node().nodes(), GROWTH_ANSWER_TIMEOUT)
             .await;
         extents.iter().any(|(_, it)| it.is_growing)
             || self.coordinator.seen_orders().borrow().growing_to.is_some()

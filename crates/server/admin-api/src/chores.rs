@@ -46,7 +46,9 @@ pub async fn checkpoint(
     for (node, report) in on_every_copy(admin.host(), admin.database(id)?, false).await? {
         match report {
             Some(_) => nodes.push(node),
-            None if admin.host().is_up(node) => return Err(ApiError::CheckpointFailed(node)),
+            None if admin.host().peers().is_up(node) => {
+                return Err(ApiError::CheckpointFailed(node));
+            }
             None => {}
         }
     }
@@ -58,7 +60,7 @@ pub async fn verify(State(admin): Shared, Path(id): Path<u32>) -> Result<Json<Ve
     let reports: Vec<_> = (on_every_copy(host, database, true).await?.into_iter())
         .filter_map(|(node, report)| Some((node, report?)))
         .collect();
-    let copies = host.copies(database);
+    let copies = host.node().copies(database);
     let afterwards = Survey::of_every_copy(host, database).await;
     let whole = (afterwards.open_copies(database))
         .filter(|(node, copy)| copies.contains(node) && copy.pages_pending == 0 && !copy.seeding)
@@ -95,10 +97,10 @@ pub(super) async fn on_every_copy(
         if let Some((_, leader)) = survey.leader(database) {
             let through = leader.applied;
             let chore = Chore { through, verify };
-            let mut nodes = host.copies(database);
+            let mut nodes = host.node().copies(database);
             nodes.retain(|&node| survey.open_copies(database).any(|(open, _)| open == node));
             nodes.sort();
-            let run = async |node| (node, host.chore(node, database, chore).await);
+            let run = async |node| (node, host.peers().chore(node, database, chore).await);
             return Ok(join_all(nodes.into_iter().map(run)).await);
         }
         if Instant::now() > deadline {

@@ -46,17 +46,24 @@ pub(super) async fn vouch(State(admin): Shared, body: Bytes) -> Result<Json<Vouc
     let databases = |copies: &[HeldUp]| BTreeSet::from_iter(copies.iter().map(|it| it.0));
     let waiting = databases(&untold);
     if accept_data_loss && !untold.is_empty() {
-        admin.give_up_marked_validities().await?;
+        candor_operations::validity_marks::give_up_marked_validities(&admin.overseer).await?;
     }
     while accept_data_loss && !untold.is_empty() && started.elapsed() < TELL_TIMEOUT {
-        (untold.iter()).for_each(|&(id, node, watch)| host.vouch_for_watch(node, id, watch));
+        (untold.iter())
+            .for_each(|&(id, node, watch)| host.steering().vouch_for_watch(node, id, watch));
         tokio::time::sleep(TELL_EVERY).await;
         let still = held_up(host).await;
         untold.retain(|&(id, node, _)| still.iter().any(|it| (it.0, it.1) == (id, node)));
     }
     let unknown = databases(&untold);
     Ok(Json(Vouched {
-        silent: (host.nodes().iter().copied().filter(|&it| !host.is_up(it))).collect(),
+        silent: (host
+            .node()
+            .nodes()
+            .iter()
+            .copied()
+            .filter(|&it| !host.peers().is_up(it)))
+        .collect(),
         released: waiting.difference(&unknown).copied().collect(),
         unknown: unknown.into_iter().filter(|_| accept_data_loss).collect(),
         waiting: waiting.into_iter().collect(),
@@ -67,7 +74,7 @@ pub(super) async fn vouch(State(admin): Shared, body: Bytes) -> Result<Json<Vouc
 type HeldUp = (DatabaseId, NodeId, u64);
 
 async fn held_up(host: &Host) -> Vec<HeldUp> {
-    let survey = Survey::take(host, &host.nodes()).await;
+    let survey = Survey::take(host, &host.node().nodes()).await;
     let of = |id| {
         let copies = survey.open_copies(id);
         copies.filter_map(move |(node, copy)| Some((id, node, copy.unproven_watch?)))

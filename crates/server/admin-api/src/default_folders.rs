@@ -50,7 +50,7 @@ pub(crate) async fn show(State(admin): Shared) -> Result<Json<DefaultFolders>, A
 pub(crate) async fn set(State(admin): Shared, body: Bytes) -> Result<StatusCode, ApiError> {
     let DefaultFolders { folders } = parse_body(&body)?;
     parse(&folders)?;
-    admin.host().await_level().await?;
+    admin.host().node().await_level().await?;
     let change = |orders: &mut Orders| {
         let order = orders.members.default_folders.get_or_insert_default();
         if order.folders != folders {

@@ -24,13 +24,13 @@ pub(super) async fn order(
             ));
         }
     };
-    let report = host.report(node).await;
+    let report = host.peers().report(node).await;
     let report = report.ok_or_else(|| refuse(DiskRefusal::NoAnswer.to_string()))?;
     // The copies of a disk that is at fault, or retiring already, wait their turn instead.
     let sound = (report.disks.iter()).find(|it| it.disk == disk && it.is_sound());
     if let (DiskOrder::Retire, Some(sound)) = (order, sound) {
         for &database in &sound.databases {
-            let sparing = host.can_spare_copy(database, node).await;
+            let sparing = host.disks().can_spare_copy(database, node).await;
             sparing.map_err(|why| {
                 refuse(format!(
                     "database {database} would be left short, since {why}. Nothing was changed"
@@ -38,7 +38,7 @@ pub(super) async fn order(
             })?;
         }
     }
-    let ordering = host.order_disk(node, disk, order).await;
+    let ordering = host.disks().order_disk(node, disk, order).await;
     ordering.map_err(|why| refuse(why.to_string()))?;
     Ok(Json(json!({})))
 }

@@ -1,6 +1,6 @@
 //! The databases that may lack accounts, since a forced activation or a restore.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use axum::Json;
@@ -27,8 +27,10 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 const ACCOUNTS_AT_ONCE: usize = 64;
 
 pub const ADVICE: &str = "Mail for unknown addresses, user+detail among them, gets \
-    \"try again\", and so does each login that an undone order may have locked out. Create the missing accounts, repeat any new password, \
-    suspension, deletion or hold that was undone, then run `candor database confirm-accounts --all`.";
+    \"try again\" for now. So may logins, in case a new password, suspension or withdrawal was \
+    undone. If the cluster has ever had a rename, all mail may too. Create the missing accounts, \
+    repeat any new password, suspension, deletion, hold or withdrawal that was undone, then run \
+    `candor database confirm-accounts --all`.";
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct AccountsInDoubt {
@@ -47,6 +49,9 @@ pub struct AccountsInDoubt {
     /// The renames that a forcing has undone, each with the first address and the name. Confirming repeats them.
     #[serde(default)]
     pub renames: Vec<(DatabaseId, String, String)>,
+    /// The orders of the withdrawals that were undone. The database's logins wait, and confirming repeats them.
+    #[serde(default)]
+    pub withdrawals: Vec<(DatabaseId, String)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -76,6 +81,8 @@ impl UndoneOrder {
                     format!("revocation of the app password {name:?}")
                 }
                 Safeguard::Suspension => "suspension".into(),
+                Safeguard::ScriptOff => "order to switch the script off".into(),
+                Safeguard::Withdrawal(order) => format!("withdrawal {order}"),
                 Safeguard::Deletion => "deletion".into(),
                 Safeguard::LegalHold => "legal hold".into(),
                 Safeguard::GivenUpName(name) => format!("rename from {name}"),
@@ -93,7 +100,11 @@ pub(super) async fn list(State(admin): Shared) -> Result<Json<AccountsInDoubt>, 
     let look = async |id| {
         (
             id,
-            timeout(ANSWER_TIMEOUT, admin.host().all_undone_safeguards(id)).await,
+            timeout(
+                ANSWER_TIMEOUT,
+                admin.host().order_notes().all_undone_safeguards(id),
+            )
+            .await,
         )
     };
     for (id, undone) in join_all(found.databases.clone().into_iter().map(look)).await {
@@ -109,6 +120,8 @@ pub(super) async fn list(State(admin): Shared) -> Result<Json<AccountsInDoubt>, 
         let has_unknown = !unknown.is_empty();
         found.uncertain.extend(unknown);
         (found.closed_to_logins).extend((has_unknown || !undone.dropped.is_empty()).then_some(id));
+        let withdrawals = BTreeSet::from_iter(undone.withdrawals());
+        (found.withdrawals).extend(withdrawals.into_iter().map(|it| (id, it.to_owned())));
         let renames = admin.undone_renames(id, &undone).await.unwrap_or_default();
         (found.renames).extend(
             (renames.iter()).map(|(it, name)| (id, it.first_address.to_string(), name.to_string())),
@@ -139,7 +152,9 @@ pub(super) async fn ask(
 ) -> AccountsInDoubt {
     let mut found = AccountsInDoubt::default();
     let ask = async |id| {
-        let asking = host.ask_database(id, Operation::Query(Query::AccountsConfirmed));
+        let asking = host
+            .calls()
+            .ask_database(id, Operation::Query(Query::AccountsConfirmed));
         (id, timeout(limit, asking).await)
     };
     for (id, answer) in join_all(databases.into_iter().map(ask)).await {
@@ -152,25 +167,37 @@ pub(super) async fn ask(
     found
 }
 
+/// Answers 202 if logins are open again, but unknown recipients must still wait.
 pub(super) async fn confirm(
     State(admin): Shared,
     Path(id): Path<u32>,
 ) -> Result<StatusCode, ApiError> {
     let (host, database) = (admin.host(), admin.database(id)?);
-    if !host.are_accounts_in_doubt(database).await? {
+    if !host.calls().are_accounts_in_doubt(database).await? {
         return Ok(StatusCode::NO_CONTENT);
     }
     admin.put_names_back(database).await?;
     admin.repeat_saved_renames(database).await?;
     admin.repeat_undone_renames(database).await?;
     admin.require_names(database).await?;
-    admin.put_spelling_notes_back(database).await?;
+    let offline = admin.put_spelling_notes_back(database).await?;
     admin.raise_all_validities(database).await?;
-    let undone = host.all_undone_safeguards(database).await?;
+    let undone = host.order_notes().all_undone_safeguards(database).await?;
     make_up_for_all(&admin, database, &undone).await?;
-    let forget = |noted: &mut Safeguards| noted.remove(&undone);
+    for order in BTreeSet::from_iter(undone.withdrawals()) {
+        admin.repeat_withdrawal(database, order).await?;
+    }
+    let present = host.calls().present_commit(database).await?;
+    let forget = |noted: &mut Safeguards| noted.confirm(&undone, (present.epoch, present.position));
     (admin.coordinator.change_safeguards(database, forget)).await?;
-    (host.ask_database(database, Operation::Change(Change::ConfirmAccounts))).await?;
+    if !offline.is_empty() {
+        tracing::warn!(%database, ?offline, "it stays in doubt until those databases answer");
+        return Ok(StatusCode::ACCEPTED);
+    }
+    (host
+        .calls()
+        .ask_database(database, Operation::Change(Change::ConfirmAccounts)))
+    .await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -181,13 +208,15 @@ impl Admin {
         name: &Address,
     ) -> Result<(), ApiError> {
         let (host, address) = (self.host(), self.first_address(name).await?);
-        let database = host.database_of(&address);
-        if !host.has_gone_back(database) || !host.are_accounts_in_doubt(database).await? {
+        let database = host.calls().database_of(&address);
+        if !host.node().has_gone_back(database)
+            || !host.calls().are_accounts_in_doubt(database).await?
+        {
             return Ok(());
         }
         let Safeguards {
             notes, inherited, ..
-        } = host.all_undone_safeguards(database).await?;
+        } = host.order_notes().all_undone_safeguards(database).await?;
         let mut undone = Safeguards {
             notes,
             inherited,
@@ -225,12 +254,16 @@ async fn find_lack(
     undone: &Safeguards,
     note: &SafeguardNote,
 ) -> Result<Lack, ApiError> {
-    if note.safeguard == Safeguard::Unknown || note.safeguard.is_of_rename() {
+    if matches!(
+        note.safeguard,
+        Safeguard::Unknown | Safeguard::Withdrawal(_)
+    ) || note.safeguard.is_of_rename()
+    {
         return Ok(Lack::Nothing);
     }
     let address = note.account.parse()?;
     let meaning = admin.meaning(&address).await?;
-    if admin.host().database_of(&address) != database {
+    if admin.host().calls().database_of(&address) != database {
         return Ok(Lack::Nothing);
     }
     // No password opens an alias.
@@ -290,7 +323,8 @@ async fn add_locked_account(admin: &Admin, address: Address) -> Result<(), ApiEr
         quota_bytes: None,
     };
     let create = Change::CreateAccounts(vec![(address.clone(), account)]);
-    admin.change(&address, create).await?;
+    let service = admin.service.beyond_limits();
+    service.ask(&address, Operation::Change(create)).await?;
     Ok(())
 }
 
@@ -351,7 +385,11 @@ async fn make_up_for(
         Safeguard::LegalHold => Change::Retention(RetentionChange::PlaceHold),
         _ => Change::EditAccess(AccessEdit::Suspend),
     };
-    admin.host().call(request_for(&account, change)).await?;
+    admin
+        .host()
+        .accounts()
+        .call(request_for(&account, change))
+        .await?;
     tracing::warn!(account = note.account, order = ?note.safeguard, "made up for an order that was undone");
     Ok(())
 }

@@ -9,6 +9,7 @@ use candor_cluster::CoordinatorError;
 use candor_disk::DatabaseId;
 use candor_login::BadPassword;
 use candor_mail::{Address, BadAddress, Refusal};
+use candor_operations::OperationError;
 use candor_replica::{MoveRefusal, NodeId};
 use serde::de::DeserializeOwned;
 
@@ -28,6 +29,12 @@ pub enum ApiError {
         needed: &'static str,
         held: &'static str,
     },
+    #[error("this token manages only the accounts of {0}")]
+    OutsideDomain(String),
+    #[error("a token for one domain cannot {0}; ask the operator")]
+    NotForDomain(&'static str),
+    #[error("a token for one domain can be made once `candor upgrade finish` has run")]
+    DomainTokenTooEarly,
     #[error(
         "the coordinator or most nodes do not answer, so this token may have been revoked. Try again, or use the operator's token"
     )]
@@ -41,6 +48,10 @@ pub enum ApiError {
     )]
     RemovalUnsaved(NodeId, Vec<u32>),
     #[error(
+        "no limit was set. The cluster's first one needs every node, and nodes {0:?} did not answer. Start them, or remove them. Then repeat this"
+    )]
+    FirstLimitUnsaved(Vec<u32>),
+    #[error(
         "the order is in force, but etcd is away, so a forcing of database {0} could undo it unseen. Repeat it once etcd is back. A repeat that finds nothing left to delete or revoke confirms it too"
     )]
     OrderUnnoted(DatabaseId),
@@ -49,9 +60,26 @@ pub enum ApiError {
     )]
     OrderUnsaved,
     #[error(
+        "a rename needs etcd, which took no note of it. The new name is only an alias so far. Repeat this once etcd is back"
+    )]
+    RenameUnnoted,
+    #[error(
         "the order is in force, but the archive lacks it, so a restore could undo it unseen. Repeat it once `candor archive flush` succeeds. A repeat that finds nothing left to delete or revoke confirms it too"
     )]
     OrderUnarchived,
+    #[error(
+        "{0} was not deleted. It has been a login name, and the archive lacks the rename, so a restore could give it to two accounts. Try again once `candor archive flush` succeeds"
+    )]
+    NameUnarchived(candor_mail::Address),
+    #[error(
+        "the withdrawal {order} was undone, and cannot be repeated for {account}: {reason}. Suspend \
+         that account until it can. Then confirm again"
+    )]
+    UndoneWithdrawal {
+        order: String,
+        account: Address,
+        reason: String,
+    },
     #[error(
         "the {order} of {alias} was undone, and that address is now an alias of {account}. Give \
          that account the order, or delete the alias. Then confirm again"
@@ -61,6 +89,26 @@ pub enum ApiError {
         alias: Address,
         account: Address,
     },
+    #[error(
+        "ended {}, but {} did not answer. {}",
+        crate::words::count(*ended, "session"),
+        crate::words::name_nodes(unanswered),
+        if *is_saved {
+            "Sessions there may stay connected, but can read and change nothing more"
+        } else {
+            "Sessions there may go on, so repeat this, or suspend the account"
+        }
+    )]
+    KickIncomplete {
+        ended: u64,
+        unanswered: Vec<NodeId>,
+        /// The account's database refuses the sessions that are left.
+        is_saved: bool,
+    },
+    #[error(
+        "the script is off, but the {0} messages in the outbox will still be sent. Until `candor upgrade finish`, only `candor user suspend` stops those"
+    )]
+    OutboxNotStopped(usize),
     #[error("the request's sender shows no sign of life, so nothing was changed")]
     SenderSilent,
     #[error("the request's body did not arrive within {0} s")]
@@ -85,6 +133,8 @@ pub enum ApiError {
     LacksRecords(NodeId),
     #[error("there is no node {0}")]
     NoSuchNode(NodeId),
+    #[error("there is no site {0:?}")]
+    NoSuchSite(String),
     #[error(transparent)]
     Coordinator(#[from] CoordinatorError),
     #[error("{0} exists already")]
@@ -100,6 +150,8 @@ pub enum ApiError {
     Refused(#[from] Refusal),
     #[error("database {0} is not online; see `candor status`")]
     Offline(DatabaseId),
+    #[error("the mailbox of {0} does not answer, so the totals are not known; see `candor status`")]
+    UsageUnknown(Address),
     #[error("the copy on node {0} could not write out its pages; see `candor status`")]
     CheckpointFailed(NodeId),
     #[error("{0}; nothing was moved")]
@@ -122,8 +174,6 @@ pub enum ApiError {
     CannotDrain(NodeId, candor_planner::DrainRefusal),
     #[error("{0}. Nothing was changed")]
     Misplaced(String),
-    #[error("{0}. Nothing was changed")]
-    CannotForce(String),
     #[error("node {node}, disk {disk}: {why}")]
     Disk {
         node: NodeId,
@@ -132,10 +182,7 @@ pub enum ApiError {
     },
     #[error("the upgrade cannot finish: {0}. Nothing was changed")]
     CannotFinishUpgrade(String),
-    #[error("the cluster cannot grow: {0}. No database was added")]
-    CannotGrow(String),
-    #[error("database {0} has not come online; see `candor status`, and try again if it waits")]
-    ForceUnfinished(DatabaseId),
+
     #[error(
         "node {0} was not started with faulty disks, so it takes no faults. For a test, use \
          `candor dev --faulty-disks`, or `faulty_disks = true` in the node's configuration"
@@ -149,6 +196,34 @@ pub enum ApiError {
     ArchiveRefused(String),
     #[error(transparent)]
     Fault(#[from] FaultError),
+    /// One that has no variant of its own here.
+    #[error(transparent)]
+    Operation(OperationError),
+}
+
+impl From<OperationError> for ApiError {
+    fn from(error: OperationError) -> Self {
+        match error {
+            OperationError::BadRequest(why) => Self::BadRequest(why),
+            OperationError::BadAddress(it) => it.into(),
+            OperationError::Coordinator(it) => it.into(),
+            OperationError::Refused(it) => it.into(),
+            OperationError::Offline(database) => Self::Offline(database),
+            OperationError::NoArchive => Self::NoArchive,
+            OperationError::Archive(why) => Self::Archive(why),
+            OperationError::Directory(error) => match error.downcast() {
+                Ok(own) => *own,
+                Err(other) => Self::Operation(OperationError::Directory(other)),
+            },
+            other => Self::Operation(other),
+        }
+    }
+}
+
+impl From<ApiError> for OperationError {
+    fn from(error: ApiError) -> Self {
+        Self::Directory(Box::new(error))
+    }
 }
 
 impl From<candor_archive::ArchiveError> for ApiError {
@@ -161,29 +236,39 @@ impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let code = match &self {
             Self::BadToken => StatusCode::UNAUTHORIZED,
-            Self::NotOperator(_) | Self::BeyondRole { .. } => StatusCode::FORBIDDEN,
-            Self::TokenUnchecked | Self::SenderSilent => StatusCode::SERVICE_UNAVAILABLE,
+            Self::NotOperator(_)
+            | Self::BeyondRole { .. }
+            | Self::OutsideDomain(_)
+            | Self::NotForDomain(_) => StatusCode::FORBIDDEN,
+            Self::TokenUnchecked | Self::SenderSilent | Self::UsageUnknown(_) => {
+                StatusCode::SERVICE_UNAVAILABLE
+            }
             Self::SlowBody(_) => StatusCode::REQUEST_TIMEOUT,
             Self::LongBody(_) => StatusCode::PAYLOAD_TOO_LARGE,
-            Self::TokenExists(_) => StatusCode::CONFLICT,
+            Self::TokenExists(_) | Self::DomainTokenTooEarly => StatusCode::CONFLICT,
             Self::NoSuchToken => StatusCode::NOT_FOUND,
             Self::Name(error) => error.status(),
+            Self::Operation(OperationError::CannotForce(_) | OperationError::CannotGrow(_)) => {
+                StatusCode::CONFLICT
+            }
+            Self::Operation(_) => StatusCode::SERVICE_UNAVAILABLE,
             Self::NoSuchDatabase(_)
             | Self::NoSuchNode(_)
+            | Self::NoSuchSite(_)
             | Self::Refused(Refusal::NoSuchAccount) => StatusCode::NOT_FOUND,
             Self::Move(_, MoveRefusal::NotRecorded) => StatusCode::SERVICE_UNAVAILABLE,
             Self::UserExists(_)
             | Self::HoldInDoubt
+            | Self::OutboxNotStopped(_)
             | Self::UndoneOrderOfAlias { .. }
+            | Self::UndoneWithdrawal { .. }
             | Self::Move(..)
             | Self::TargetDown(_)
             | Self::TargetFull { .. }
             | Self::NoSuccessor(_)
             | Self::CannotDrain(..)
             | Self::Misplaced(_)
-            | Self::CannotForce(_)
             | Self::CannotFinishUpgrade(_)
-            | Self::CannotGrow(_)
             | Self::Disk { .. }
             | Self::HonestDisk(_) => StatusCode::CONFLICT,
             Self::Fault(FaultError::Disk(_)) | Self::Coordinator(_) => {
@@ -203,11 +288,14 @@ impl IntoResponse for ApiError {
             | Self::SwitchoverUnfinished(_)
             | Self::PreferenceUnrecorded(_)
             | Self::RevocationUnsaved
+            | Self::KickIncomplete { .. }
             | Self::OrderUnnoted(_)
             | Self::OrderUnsaved
+            | Self::FirstLimitUnsaved(_)
+            | Self::RenameUnnoted
             | Self::OrderUnarchived
-            | Self::RemovalUnsaved(..)
-            | Self::ForceUnfinished(_) => StatusCode::SERVICE_UNAVAILABLE,
+            | Self::NameUnarchived(_)
+            | Self::RemovalUnsaved(..) => StatusCode::SERVICE_UNAVAILABLE,
         };
         let body = serde_json::json!({ "error": self.to_string() });
         (code, Json(body)).into_response()

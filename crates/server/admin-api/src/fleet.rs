@@ -7,6 +7,7 @@ use axum::Json;
 use axum::extract::{Path, State};
 use candor_cluster::Orders;
 use candor_disk::DatabaseId;
+use candor_operations::oversight;
 use candor_planner::check_drain;
 use candor_replica::NodeId;
 use futures_util::future::join_all;
@@ -36,6 +37,7 @@ pub struct FleetStatus {
 pub struct NodeLoad {
     pub id: NodeId,
     pub rack: String,
+    pub site: Option<String>,
     pub up: bool,
     pub draining: bool,
     /// With those that are moving to it.
@@ -79,7 +81,10 @@ pub(super) async fn show(State(admin): Shared) -> Answer<FleetStatus> {
     // Else a node that got its copies by moves would pass for drained.
     let (host, databases) = (admin.host(), admin.all_databases().await?);
     let has_records = async {
-        while databases.iter().any(|&id| host.assignment(id).is_none()) {
+        while databases
+            .iter()
+            .any(|&id| host.node().assignment(id).is_none())
+        {
             sleep(RECORDS_POLL_INTERVAL).await;
         }
     };
@@ -94,10 +99,11 @@ pub(super) async fn show(State(admin): Shared) -> Answer<FleetStatus> {
     let load = |node: &candor_planner::Node| NodeLoad {
         id: node.id,
         rack: admin.overseer.rack_of(node.id),
+        site: admin.overseer.site_of(node.id),
         up: node.is_up(),
         draining: node.is_draining,
         copies: 0,
-        stands_in: host.databases_with_stand_in(node.id).len(),
+        stands_in: host.stand_ins().databases_with_stand_in(node.id).len(),
         old_copies: old_copies.get(&node.id).cloned().unwrap_or_default(),
         actives: 0,
         preferred: 0,
@@ -136,22 +142,14 @@ pub(super) async fn show(State(admin): Shared) -> Answer<FleetStatus> {
 
 /// With those that a restored coordinator has forgotten, and is about to be told again.
 pub(super) async fn standing_orders(admin: &Admin) -> Result<Orders, ApiError> {
-    let mut orders = admin.coordinator.orders().await?;
-    orders.recall(&admin.overseer.membership());
-    Ok(orders)
+    Ok(oversight::standing_orders(&admin.overseer).await?)
 }
 
 pub(super) async fn give_order(
     admin: &Admin,
-    mut change: impl FnMut(&mut Orders) -> Result<(), ApiError>,
+    change: impl FnMut(&mut Orders) -> Result<(), ApiError>,
 ) -> Result<Orders, ApiError> {
-    let recall_and_change = |orders: &mut Orders| {
-        orders.recall(&admin.overseer.membership());
-        change(orders)
-    };
-    let orders = admin.coordinator.change_orders(recall_and_change).await?;
-    admin.overseer.save(&orders).await;
-    Ok(orders)
+    oversight::give_order(&admin.overseer, change).await
 }
 
 /// Answers once the order is recorded.
@@ -163,7 +161,8 @@ pub(super) async fn drain(State(admin): Shared, Path(id): Path<u32>) -> Answer<O
         if !orders.set_draining(node, true) {
             return Ok(());
         }
-        (fleet.nodes.iter_mut()).for_each(|it| it.is_draining = orders.draining.contains(&it.id));
+        (fleet.nodes.iter_mut())
+            .for_each(|it| it.is_draining = orders.draining.contains(&it.id) || it.is_site_gone);
         check_drain(&fleet, node).map_err(|refusal| ApiError::CannotDrain(node, refusal))
     };
     Ok(Json(give_order(&admin, change).await?))
@@ -179,12 +178,12 @@ pub(super) async fn cancel_drain(State(admin): Shared, Path(id): Path<u32>) -> A
     };
     let orders = give_order(&admin, change).await?;
     let is_leaving = |&id: &DatabaseId| {
-        let moving = host.assignment(id).and_then(|it| it.moving);
+        let moving = host.node().assignment(id).and_then(|it| it.moving);
         was_draining && moving.is_some_and(|it| it.leaving == node)
     };
     let leaving = host.layout().database_ids().filter(is_leaving);
     // A move that is not stopped in time finishes, which harms nothing.
-    join_all(leaving.map(|id| host.cancel_move(id))).await;
+    join_all(leaving.map(|id| host.steering().cancel_move(id))).await;
     Ok(Json(orders))
 }
 

@@ -41,17 +41,22 @@ pub(super) async fn readiness(State(admin): Shared) -> (StatusCode, String) {
             "this node is stopping\n".into(),
         );
     }
-    if !host.has_served_level() {
+    if !host.node().knows_members() {
+        let reason = "this node passes no mail on until it has learned which nodes were removed. \
+                      After a boot of its host or container, only etcd can tell it\n";
+        return (StatusCode::SERVICE_UNAVAILABLE, reason.into());
+    }
+    if !host.node().has_served_level() {
         let reason = "this node waits for the cluster's format level; see `candor upgrade`\n";
         return (StatusCode::SERVICE_UNAVAILABLE, reason.into());
     }
-    if let Some(suspect) = host.suspects().get(&host.me()) {
+    if let Some(suspect) = host.node().suspects().get(&host.me()) {
         let reason = format!("this node is suspected: {}\n", suspect.evidence);
         return (StatusCode::SERVICE_UNAVAILABLE, reason);
     }
     // Most often no other node has to be asked, and so a slow one is not waited for.
     let serves = |copy: &CopyReport| matches!(copy, CopyReport::Open(it) if it.role == RoleName::Active && it.waiting.is_none());
-    let own = host.report(host.me()).await;
+    let own = host.peers().report(host.me()).await;
     let is_ready = own.is_some_and(|report| report.copies.values().any(serves))
         || (admin.status().await.databases.iter()).any(|it| it.state == DatabaseState::Online);
     match is_ready {

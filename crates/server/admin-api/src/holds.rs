@@ -65,11 +65,11 @@ pub(super) async fn place(
     State(admin): Shared,
     Path(address): Path<String>,
 ) -> Result<StatusCode, ApiError> {
-    admin.host().await_level().await?;
+    admin.host().node().await_level().await?;
     admin.note_first_hold().await?;
     let change = Change::Retention(RetentionChange::PlaceHold);
     users::edit(&admin, &address, change).await?;
-    if let Some((history, runtime)) = admin.host().archive() {
+    if let Some((history, runtime)) = admin.host().archiving().archive() {
         let history = history.clone();
         let noting = runtime.spawn(async move { history.note_legal_hold().await });
         noting
@@ -88,7 +88,7 @@ pub(super) async fn release(
     State(admin): Shared,
     Path(address): Path<String>,
 ) -> Result<StatusCode, ApiError> {
-    admin.host().await_level().await?;
+    admin.host().node().await_level().await?;
     let change = Change::Retention(RetentionChange::ReleaseHold);
     users::edit(&admin, &address, change).await
 }
@@ -97,7 +97,7 @@ pub(super) async fn show(
     State(admin): Shared,
     Path(address): Path<String>,
 ) -> Result<Json<Hold>, ApiError> {
-    admin.host().await_level().await?;
+    admin.host().node().await_level().await?;
     let (address, query) = (
         address.parse()?,
         Query::Retention(RetentionQuery::HeldSince),
@@ -114,7 +114,7 @@ pub(super) async fn show(
 
 /// It reads every database's directory, and no mailbox.
 pub(super) async fn list(State(admin): Shared) -> Result<Json<Holds>, ApiError> {
-    admin.host().await_level().await?;
+    admin.host().node().await_level().await?;
     let was_growing = admin.may_be_growing().await;
     let (host, mut all) = (admin.host(), Holds::default());
     let databases = admin.all_databases().await?;
@@ -137,7 +137,7 @@ async fn holds_in(host: &Host, database: DatabaseId) -> Option<Vec<Hold>> {
     let (mut holds, mut after) = (Vec::new(), None);
     loop {
         let query = Operation::Query(Query::Retention(RetentionQuery::Held { after }));
-        let answer = host.ask_database(database, query).await;
+        let answer = host.calls().ask_database(database, query).await;
         let Ok(Answer::Retention(RetentionAnswer::Held { accounts, next })) = answer else {
             return None;
         };

@@ -7,12 +7,14 @@ use axum::body::Bytes;
 use axum::extract::State;
 use candor_disk::DatabaseId;
 use candor_login::passwd_file::{Defaults, Entry, PasswdFile};
-use candor_mail::{Account, Address, Answer, Change, Refusal};
+use candor_mail::{Account, Address, Answer, Change, Operation, Refusal};
+use candor_protocol::MailService;
 use candor_text::Text;
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::error::parse_body;
+use super::routes::note_further_account;
 use super::{Admin, ApiError, Shared};
 
 /// Even if every password has to be hashed, a request takes under a minute.
@@ -40,17 +42,25 @@ pub struct Imported {
 }
 
 impl Imported {
+    fn count_created(&mut self, addresses: &[Address]) {
+        self.created += addresses.len();
+        addresses.iter().for_each(note_further_account);
+    }
+
     fn settled(&self) -> usize {
         self.created + self.existing.len()
     }
 }
 
-/// Does nothing if any line is bad.
-pub(super) async fn run(State(admin): Shared, body: Bytes) -> Result<Json<Imported>, ApiError> {
-    let lines: Lines = parse_body(&body)?;
-    admin.host().await_level().await?;
+pub(super) fn named_in_lines(body: &Bytes) -> Result<Vec<Address>, ApiError> {
+    let lines: Lines = parse_body(body)?;
     let text = Text::decode(lines.text.as_bytes());
-    let file = PasswdFile::parse(&text, &lines.defaults);
+    let entries = parse(&text, &lines.defaults)?.entries;
+    Ok(entries.into_iter().map(|it| it.address).collect())
+}
+
+fn parse<'a>(text: &'a Text, defaults: &Defaults) -> Result<PasswdFile<'a>, ApiError> {
+    let file = PasswdFile::parse(text, defaults);
     if file.entries.len() + file.bad_lines.len() > MAX_ENTRIES {
         let rule = format!("nothing was imported: send at most {MAX_ENTRIES} accounts at once");
         return Err(ApiError::BadRequest(rule));
@@ -59,6 +69,15 @@ pub(super) async fn run(State(admin): Shared, body: Bytes) -> Result<Json<Import
         let bad = Vec::from_iter(file.bad_lines.iter().map(ToString::to_string)).join("; ");
         return Err(ApiError::BadRequest(format!("nothing was imported: {bad}")));
     }
+    Ok(file)
+}
+
+/// Does nothing if any line is bad.
+pub(super) async fn run(State(admin): Shared, body: Bytes) -> Result<Json<Imported>, ApiError> {
+    let lines: Lines = parse_body(&body)?;
+    admin.host().node().await_level().await?;
+    let text = Text::decode(lines.text.as_bytes());
+    let file = parse(&text, &lines.defaults)?;
     let mut imported = Imported {
         ignored_fields: file.ignored.into_iter().map(String::from).collect(),
         ..Imported::default()
@@ -70,7 +89,7 @@ pub(super) async fn run(State(admin): Shared, body: Bytes) -> Result<Json<Import
         .map(|entry| account_of(&admin, entry));
     let mut accounts = stream::iter(Vec::from_iter(hashing)).buffer_unordered(AT_ONCE);
     while let Some((address, account)) = accounts.next().await {
-        let database = admin.host().database_of(&address);
+        let database = admin.host().calls().database_of(&address);
         match account {
             Ok(account) => by_database
                 .entry(database)
@@ -79,6 +98,11 @@ pub(super) async fn run(State(admin): Shared, body: Bytes) -> Result<Json<Import
             Err(_) => imported.unsure.push(address),
         }
     }
+    let all = Vec::from_iter(by_database.values().flatten().cloned());
+    let claims = (admin.service.claim_accounts(&all).await).map_err(|refusal| match refusal {
+        Refusal::OverLimit(why) => ApiError::BadRequest(format!("nothing was imported: {why}")),
+        other => other.into(),
+    })?;
     let mut filling = Vec::new();
     for (&database, accounts) in &mut by_database {
         accounts.sort_by(|one, other| one.0.cmp(&other.0));
@@ -93,6 +117,9 @@ pub(super) async fn run(State(admin): Shared, body: Bytes) -> Result<Json<Import
         imported.created += outcome.created;
         imported.existing.extend(outcome.existing);
         imported.unsure.extend(outcome.unsure);
+    }
+    if imported.unsure.is_empty() {
+        admin.service.give_back(claims).await;
     }
     Ok(Json(imported))
 }
@@ -136,13 +163,14 @@ async fn create_some(
     let (first, rest) = (&accounts[0], &accounts[1..]);
     match create(admin, vec![first.clone()]).await? {
         0 => imported.existing.push(first.0.clone()),
-        _ => imported.created += 1,
+        _ => imported.count_created(std::slice::from_ref(&first.0)),
     }
     if rest.is_empty() {
         return Ok(());
     }
     let listed = admin
         .host()
+        .calls()
         .accounts(database, Some(first.0.clone()))
         .await?;
     let covered = rest
@@ -151,22 +179,20 @@ async fn create_some(
     let (old, new): (Vec<_>, Vec<_>) = covered
         .cloned()
         .partition(|it| listed.binary_search(&it.0).is_ok());
-    let count = new.len();
+    let addresses = Vec::from_iter(new.iter().map(|it| it.0.clone()));
     // Somebody else has created some of them meanwhile, and nothing tells which.
-    if count > 0 && create(admin, new).await? != count {
+    if !new.is_empty() && create(admin, new).await? != addresses.len() {
         return Err(Refusal::Unavailable);
     }
-    imported.created += count;
+    imported.count_created(&addresses);
     imported.existing.extend(old.into_iter().map(|it| it.0));
     Ok(())
 }
 
 async fn create(admin: &Admin, accounts: Vec<(Address, Account)>) -> Result<usize, Refusal> {
     let first = accounts[0].0.clone();
-    match admin
-        .change(&first, Change::CreateAccounts(accounts))
-        .await?
-    {
+    let create = Operation::Change(Change::CreateAccounts(accounts));
+    match admin.service.beyond_limits().ask(&first, create).await? {
         Answer::Created(count) => Ok(count as usize),
         _ => Err(Refusal::Unavailable),
     }

@@ -69,10 +69,10 @@ pub async fn list(
     let asked = if is_narrowed { MAX_INCIDENTS } else { end };
     let nodes = match query.node {
         Some(node) => vec![admin.node(node)?],
-        None => host.nodes().to_vec(),
+        None => host.node().nodes().to_vec(),
     };
     let ask = async |&node: &NodeId| {
-        let mut extract = host.incidents(node, asked).await?;
+        let mut extract = host.peers().incidents(node, asked).await?;
         let more = (extract.records.len() >= asked) | query.narrow(&mut extract.records);
         extract.records.truncate(end);
         extract.records.shrink_to_fit();

@@ -6,7 +6,7 @@ use std::time::Duration;
 use candor_archive::Ownership;
 use candor_cluster::{Safeguard, SafeguardNote, Safeguards};
 use candor_disk::DatabaseId;
-use candor_host::{Host, SAFEGUARDS_LEVEL};
+use candor_host::Host;
 use candor_login::Meaning;
 use candor_mail::{Address, Change, CommitPoint, Refusal};
 use candor_replica::NodeId;
@@ -35,16 +35,17 @@ impl Admin {
         account: &Address,
         name: &Address,
     ) -> Result<(), ApiError> {
-        let (host, database) = (self.host(), self.host().database_of(account));
-        if host.level() < SAFEGUARDS_LEVEL {
-            return Ok(());
+        let (host, database) = (self.host(), self.host().calls().database_of(account));
+        let committed = host.calls().present_commit(database).await?;
+        // A restore would give the name back too, and can tell so only from the later log.
+        if !self.is_archived(database, committed).await {
+            return Err(ApiError::NameUnarchived(name.clone()));
         }
-        let CommitPoint { epoch, position } = host.present_commit(database).await?;
         let note = SafeguardNote {
             account: account.to_string(),
             safeguard: Safeguard::GivenUpName(name.to_string()),
             is_lifted: false,
-            commit: (epoch, position),
+            commit: (committed.epoch, committed.position),
             name: None,
         };
         let new = Safeguards {
@@ -64,10 +65,10 @@ impl Admin {
         change: &Change,
         committed: Option<CommitPoint>,
     ) -> Result<(), ApiError> {
-        let (host, database) = (self.host(), self.host().database_of(account));
+        let (host, database) = (self.host(), self.host().calls().database_of(account));
         let committed = match committed {
             Some(committed) => committed,
-            None => host.present_commit(database).await?,
+            None => host.calls().present_commit(database).await?,
         };
         let owner = self
             .meaning(account)
@@ -78,33 +79,61 @@ impl Admin {
             .as_ref()
             .filter(|it| it.first_address == *account)
             .and_then(|it| it.profile.naming.name.as_ref());
-        let Some(note) = host.note_safeguard(database, (account, name), change, committed) else {
+        let Some(note) =
+            host.order_notes()
+                .note_safeguard(database, (account, name), change, committed)
+        else {
             return Ok(());
         };
-        let is_noted = host.await_saved_note(database, &note).await
-            // Until then, all logins wait after any forcing.
-            || host.level() < SAFEGUARDS_LEVEL
+        self.make_note_last(database, note, committed).await
+    }
+
+    /// For a note that is on its way to the coordinator.
+    pub(crate) async fn make_note_last(
+        &self,
+        database: DatabaseId,
+        note: SafeguardNote,
+        committed: CommitPoint,
+    ) -> Result<(), ApiError> {
+        let host = self.host();
+        let is_noted = host.order_notes().await_saved_note(database, &note).await
             || self.events.hand_note_over(database, note.clone()).await;
         if note.is_lifted {
             return Ok(());
         }
-        if !is_noted {
-            return Err(ApiError::OrderUnnoted(database));
-        }
-        let archive = host.archive().map(|it| it.0.ownership());
-        // A wiped coordinator knows of no archive, though one may be there to restore from.
-        if archive.is_some_and(|it| it != Ownership::NoArchive || self.coordinator.has_forgotten())
-        {
-            let copies = host.copies(database).into_iter();
-            let waits = Vec::from_iter(
-                copies.map(|it| Box::pin(await_archive(host, it, database, committed))),
+        // Only a forcing reads the order's own note. Any start reads that of its commit.
+        if !(is_noted && host.order_notes().note_commit(database, committed).await) {
+            return Err(
+                match host.order_notes().keep_note_on_nodes(database, note).await {
+                    true => ApiError::OrderUnnoted(database),
+                    false => Refusal::InDoubt.into(),
+                },
             );
-            let first_answer = timeout(ARCHIVE_WAIT, select_all(waits)).await;
-            if !first_answer.is_ok_and(|it| it.0) {
-                return Err(ApiError::OrderUnarchived);
-            }
         }
-        Ok(())
+        match self.is_archived(database, committed).await {
+            true => Ok(()),
+            false => Err(ApiError::OrderUnarchived),
+        }
+    }
+
+    /// A wiped coordinator knows of no archive, though one may be there to restore from.
+    pub(crate) fn may_have_archive(&self) -> bool {
+        let archive = self.host().archiving().archive();
+        archive.is_some_and(|it| {
+            it.0.ownership() != Ownership::NoArchive || self.coordinator.has_forgotten()
+        })
+    }
+
+    /// Waits for that. True if the cluster has no archive.
+    async fn is_archived(&self, database: DatabaseId, commit: CommitPoint) -> bool {
+        let host = self.host();
+        if !self.may_have_archive() {
+            return true;
+        }
+        let copies = host.node().copies(database).into_iter();
+        let waits = copies.map(|it| Box::pin(await_archive(host, it, database, commit)));
+        let first_answer = timeout(ARCHIVE_WAIT, select_all(Vec::from_iter(waits))).await;
+        first_answer.is_ok_and(|it| it.0)
     }
 }
 
@@ -120,14 +149,23 @@ async fn await_archive(
         position: commit.position,
     };
     let archived = async {
-        while host.flush_archive(node, database, through, None).await != Some(Ok(())) {
+        while host
+            .archiving()
+            .flush_archive(node, database, through, None)
+            .await
+            != Some(Ok(()))
+        {
             sleep(ASK_ARCHIVE_EVERY).await;
         }
     };
     let far_behind = async {
         loop {
             sleep(ASK_ARCHIVE_EVERY).await;
-            let status = host.archive_status(node).await.remove(&database);
+            let status = host
+                .archiving()
+                .archive_status(node)
+                .await
+                .remove(&database);
             if status.is_some_and(|it| Duration::from_millis(it.lag_ms) >= ARCHIVE_WAIT) {
                 return;
             }

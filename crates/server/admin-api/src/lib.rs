@@ -1,36 +1,37 @@
 //! The admin API, over HTTP or HTTPS. Any node answers for the whole cluster.
 
 pub mod access;
+pub mod active_script;
 pub mod archive;
 mod catching_up;
 pub mod chores;
+pub mod cold;
 mod connection;
 mod console;
 pub mod coordinator;
 pub mod default_folders;
 mod disks;
+pub mod domains;
 pub mod doubt;
 mod error;
 pub mod events;
 pub mod expiry;
 pub mod faults;
 pub mod fleet;
-pub mod force;
-mod forced_orders;
-pub mod growth;
 pub mod health;
 pub mod holds;
 pub mod import;
 pub mod incidents;
 pub mod lasting_orders;
-pub mod later_orders;
 pub mod members;
+pub mod messages;
 mod metrics;
 pub mod moves;
 pub mod names;
 pub mod nodes;
 pub mod old_copies;
 mod operation_metrics;
+mod operations;
 pub mod overseer;
 pub mod overview;
 pub mod quarantine;
@@ -40,7 +41,10 @@ mod repair;
 mod routes;
 mod scrapes;
 pub mod scripts;
+pub mod sessions;
 mod shared_answer;
+mod site_metrics;
+mod sites;
 pub mod status;
 mod status_parts;
 mod stopping;
@@ -49,8 +53,8 @@ pub mod test_users;
 pub mod tokens;
 pub mod transfer;
 pub mod upgrade;
+pub mod usage;
 pub mod user_list;
-pub mod user_restore;
 pub mod users;
 mod validity_marks;
 pub mod words;
@@ -111,7 +115,7 @@ impl Admin {
     }
 
     fn node(&self, id: u32) -> Result<NodeId, ApiError> {
-        match self.host().nodes().contains(&NodeId(id)) {
+        match self.host().node().nodes().contains(&NodeId(id)) {
             true => Ok(NodeId(id)),
             false => Err(ApiError::NoSuchNode(NodeId(id))),
         }
@@ -123,13 +127,13 @@ impl Admin {
 
     fn conclude(&self, survey: &Survey) -> ClusterStatus {
         let (host, layout) = (self.host(), self.host().layout());
-        let nodes = host.nodes();
+        let nodes = host.node().nodes();
         let databases = layout
             .database_ids()
             .map(|id| survey.describe_service(host, id));
         let draining = self.coordinator.seen_orders().borrow().draining.clone();
-        let mut suspects = host.suspects();
-        ClusterStatus {
+        let mut suspects = host.node().suspects();
+        let status = ClusterStatus {
             page_bytes: candor_store::PAGE_BYTES,
             answered_by: host.me(),
             coordinator_reachable: self.coordinator.is_reachable(),
@@ -139,16 +143,24 @@ impl Admin {
                 .iter()
                 .map(|&id| NodeStatus {
                     rack: self.overseer.rack_of(id),
+                    site: self.overseer.site_of(id),
                     draining: draining.contains(&id),
                     old_copies: survey.old_copies(host, id),
                     silent_old_copies: survey.silent_old_copies(host, id),
                     set_aside: survey.set_aside_without_copy(host, id),
-                    ..survey.node(id, suspects.remove(&id))
+                    ..NodeStatus::of(survey, id, suspects.remove(&id))
                 })
                 .collect(),
             databases: databases.collect(),
             may_lack_databases: self.may_lack_databases(survey),
             archive: None,
-        }
+            cold: None,
+            sites: Vec::new(),
+        };
+        let is_gone = |site: &str| self.overseer.is_site_gone(site);
+        let etcd = (self.overseer).etcd_members(self.coordinator.silent_members());
+        let mut sites = status::judge_sites(&status, &etcd, is_gone);
+        cold::add_risk(host, &mut sites);
+        ClusterStatus { sites, ..status }
     }
 }

@@ -7,7 +7,7 @@ use axum::Json;
 use axum::body::Bytes;
 use axum::extract::State;
 use candor_cluster::{LinkKey, Member, Membership, Orders, PublicLinkKey, TokenHash};
-use candor_config::{check_host_and_port, check_rack_name, new_token, token_hash};
+use candor_config::{check_host_and_port, check_rack_name, check_site_name, new_token, token_hash};
 use candor_replica::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -44,12 +44,16 @@ pub(super) async fn add(State(admin): Shared, body: Bytes) -> Result<Json<Added>
     }
     let rack = member.rack.as_deref().map(check_rack_name);
     rack.transpose().map_err(ApiError::BadRequest)?;
+    let site = member.site.as_deref().map(check_site_name);
+    if site.transpose().map_err(ApiError::BadRequest)?.is_some() {
+        crate::sites::require_level(&admin)?;
+    }
     // First, so that any connection which this takes is older than the answers.
     let listed = admin.coordinator.orders().await?.members;
     overseer.learn(&listed);
     admin.events.gather_tokens_of(&listed).await;
     let host = admin.host();
-    let told = host.highest_node_number().await;
+    let told = host.node_numbers().highest_node_number().await;
     let moved = moved_away_from(&admin, &member).await?;
     let link_key = LinkKey::generate();
     let (mut id, token) = (NodeId(0), overseer.has_own_token().then(new_token));
@@ -63,6 +67,11 @@ pub(super) async fn add(State(admin): Shared, body: Bytes) -> Result<Json<Added>
             let why = "every node has a rack, so this one needs one too";
             return Err(ApiError::Misplaced(why.into()));
         }
+        let others = present
+            .clone()
+            .map(|it| it.1)
+            .filter(|it| it.peer != member.peer);
+        crate::sites::check_newcomer(&member, others, &orders.members)?;
         id = match present.find(|(id, it)| it.peer == member.peer && !moved.contains(id)) {
             Some((&id, it)) if *it == member && orders.members.added.contains_key(&id) => id,
             Some((id, _)) => {
@@ -71,7 +80,7 @@ pub(super) async fn add(State(admin): Shared, body: Bytes) -> Result<Json<Added>
             }
             None => {
                 let highest = all.keys().chain(&orders.members.removed).chain(&told).max();
-                let step = match host.knows_every_node_number() {
+                let step = match host.node_numbers().knows_every_node_number() {
                     true => 1,
                     false => random_skip(),
                 };
@@ -123,7 +132,7 @@ pub(super) async fn add(State(admin): Shared, body: Bytes) -> Result<Json<Added>
             token_hashes,
         }
     });
-    let link_public_keys = host.keyring().public_keys();
+    let link_public_keys = host.peers().keyring().public_keys();
     Ok(Json(Added {
         id,
         nodes,
@@ -160,7 +169,7 @@ async fn moved_away_from(admin: &Admin, member: &Member) -> Result<Vec<NodeId>, 
     let mut moved = Vec::new();
     for (id, known) in admin.overseer.members() {
         if known.peer == member.peer
-            && admin.host().nodes().contains(&id)
+            && admin.host().node().nodes().contains(&id)
             && let Some(recorded) = admin.coordinator.later_address_of(id).await?
         {
             let mut addresses = tokio::net::lookup_host(&member.peer).await.map_err(|it| {

@@ -178,13 +178,15 @@ pub(super) async fn make_text(admin: &Admin) -> String {
     let mut registry = Registry::with_prefix("candor");
     add_links(&mut registry, admin);
     add_suspects(&mut registry, admin);
+    super::site_metrics::add(&mut registry, admin);
     add_certificates(&mut registry, admin);
     add_calls(&mut registry, admin);
     add_load(&mut registry, admin);
     super::operation_metrics::add(&mut registry, admin);
     super::archive::add_metrics(&mut registry, admin.host());
+    super::cold::add_metrics(&mut registry, admin.host());
     let dropped: Counter = Counter::default();
-    dropped.inc_by(admin.host().incidents_dropped());
+    dropped.inc_by(admin.host().node().incidents_dropped());
     registry.register(
         "incidents_dropped",
         "Faults left out of the record",
@@ -198,7 +200,7 @@ pub(super) async fn make_text(admin: &Admin) -> String {
         dropped,
     );
     admin.passwords.register_metrics(&mut registry);
-    if let Some(report) = admin.host().report(admin.host().me()).await {
+    if let Some(report) = admin.host().peers().report(admin.host().me()).await {
         add_copies(&mut registry, &report);
         add_quarantine(&mut registry, &report);
         add_space(&mut registry, &report);
@@ -208,7 +210,11 @@ pub(super) async fn make_text(admin: &Admin) -> String {
     text
 }
 
-fn gauges(registry: &mut Registry, name: &str, help: &str) -> impl Fn(&Labels, f64) + use<> {
+pub(super) fn gauges(
+    registry: &mut Registry,
+    name: &str,
+    help: &str,
+) -> impl Fn(&Labels, f64) + use<> {
     let family = Gauges::default();
     registry.register(name, help, family.clone());
     move |labels, value| _ = family.get_or_create(labels).set(value)
@@ -235,9 +241,9 @@ fn add_links(registry: &mut Registry, admin: &Admin) {
         refused(&labels, connections.refused.get());
     }
     let up = gauges(registry, "peer_up", "Whether this node hears that one");
-    for &node in admin.host().nodes().iter() {
+    for &node in admin.host().node().nodes().iter() {
         let labels = vec![("peer", node.to_string())];
-        up(&labels, admin.host().is_up(node).into());
+        up(&labels, admin.host().peers().is_up(node).into());
     }
     let coordinator: Gauge = Gauge::default();
     coordinator.set(admin.coordinator.is_reachable().into());
@@ -257,7 +263,7 @@ fn add_links(registry: &mut Registry, admin: &Admin) {
 
 fn add_suspects(registry: &mut Registry, admin: &Admin) {
     let host = admin.host();
-    let own = host.suspects().remove(&host.me());
+    let own = host.node().suspects().remove(&host.me());
     let suspected = gauges(
         registry,
         "node_suspected",
@@ -270,7 +276,7 @@ fn add_suspects(registry: &mut Registry, admin: &Admin) {
         suspected(&vec![("symptom", symptom.to_string())], has_it.into());
     }
     let times: Counter = Counter::default();
-    times.inc_by(host.times_suspected());
+    times.inc_by(host.node().times_suspected());
     registry.register(
         "node_suspicions",
         "How often this node became a suspect",
@@ -300,13 +306,15 @@ fn add_certificates(registry: &mut Registry, admin: &Admin) {
 }
 
 fn add_load(registry: &mut Registry, admin: &Admin) {
-    let load = admin.host().load();
+    let load = admin.host().calls().load();
     let help = "Commands and deliveries that were told to try again before they began";
     let refused = counters(registry, "operations_refused", help);
     for (cause, name) in [
         (Cause::Overload, "overload"),
         (Cause::Greed, "greed"),
         (Cause::Timeout, "timeout"),
+        (Cause::Starvation, "starvation"),
+        (Cause::Outage, "outage"),
     ] {
         let count = load.refusals.get(&cause).copied().unwrap_or(0);
         refused(&vec![("cause", name.into())], count);
@@ -315,11 +323,15 @@ fn add_load(registry: &mut Registry, admin: &Admin) {
     waiting.set(load.waiting as i64);
     let help = "Commands and deliveries that wait to begin";
     registry.register("operations_waiting", help, waiting);
+    let bulk: Counter = Counter::default();
+    bulk.inc_by(load.bulk_calls);
+    let help = "Calls of large commands and deliveries, which give way to small ones";
+    registry.register("bulk_calls", help, bulk);
     delays.inc_by(load.share_delays);
     let help = "Jobs that an active held back because their account had used its share";
     registry.register("share_delays", help, delays);
     let pages: Counter = Counter::default();
-    pages.inc_by(admin.host().pages_written());
+    pages.inc_by(admin.host().disks().pages_written());
     let help = "Pages that this node has sent to its page files";
     registry.register("pages_written", help, pages);
     if let Some(bytes) = candor_process::resident_bytes() {
@@ -330,10 +342,10 @@ fn add_load(registry: &mut Registry, admin: &Admin) {
 
 fn add_calls(registry: &mut Registry, admin: &Admin) {
     let calls: Counter = Counter::default();
-    calls.inc_by(admin.host().calls());
+    calls.inc_by(admin.host().calls().made());
     registry.register("calls", "Requests that this node took to a database", calls);
     let interests: Gauge = Gauge::default();
-    interests.set(admin.host().interests() as i64);
+    interests.set(admin.host().copies().interests() as i64);
     registry.register(
         "idle_interests",
         "Hints that this node's actives owe at the next change",

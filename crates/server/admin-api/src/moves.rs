@@ -6,6 +6,7 @@ use axum::extract::{Path, State};
 use bytesize::ByteSize;
 use candor_disk::DatabaseId;
 use candor_host::Host;
+use candor_planner::Spread;
 use candor_replica::{Move, NodeId};
 use candor_store::PAGE_BYTES;
 use serde::{Deserialize, Serialize};
@@ -29,29 +30,38 @@ pub(super) async fn begin(
 ) -> Result<Json<DatabaseStatus>, ApiError> {
     let (host, database) = (admin.host(), admin.database(id)?);
     let MoveCopy { from, to } = parse_body(&body)?;
-    let is_new = host.nodes().contains(&to) && !host.hosts(database).contains(&to);
+    let is_new = host.node().nodes().contains(&to) && !host.node().hosts(database).contains(&to);
     if is_new {
         check_target(host, database, to).await?;
     }
     // The planner would undo these.
-    let rack_of = |node| admin.overseer.rack_of(node);
-    let mut staying = host.copies(database).into_iter().filter(|&it| it != from);
-    if is_new && let Some(other) = staying.find(|&it| rack_of(it) == rack_of(to)) {
-        let why = format!("node {to} is in the same rack as the copy on node {other}");
-        return Err(ApiError::Misplaced(why));
-    }
-    if is_new && (admin.coordinator.seen_orders().borrow().draining).contains(&to) {
-        return Err(ApiError::Misplaced(format!("node {to} is draining")));
+    let orders = admin.coordinator.seen_orders().borrow().clone();
+    let nodes = (admin.overseer).planned_nodes(host.node().nodes().iter().copied(), &orders);
+    if let Some(target) = nodes.iter().find(|it| is_new && it.id == to) {
+        let copies = host.node().copies(database);
+        let staying = (nodes.iter()).filter(|it| it.id != from && copies.contains(&it.id));
+        if let Some(crowding) = Spread::of(&nodes).crowding(target, staying) {
+            return Err(ApiError::Misplaced(format!("node {to} {crowding}")));
+        } else if target.is_draining {
+            return Err(ApiError::Misplaced(format!("node {to} is draining")));
+        }
     }
     let (leaving, joining) = (from, to);
-    let begun = host.move_copy(database, Move { leaving, joining }).await;
+    let begun = host
+        .steering()
+        .move_copy(database, Move { leaving, joining })
+        .await;
     begun.map_err(|refusal| ApiError::Move(database, refusal))?;
     let survey = Survey::of_database(host, database).await;
     Ok(Json(survey.describe(host, database)))
 }
 
 async fn check_target(host: &Host, database: DatabaseId, node: NodeId) -> Result<(), ApiError> {
-    let report = host.report(node).await.ok_or(ApiError::TargetDown(node))?;
+    let report = host
+        .peers()
+        .report(node)
+        .await
+        .ok_or(ApiError::TargetDown(node))?;
     let survey = Survey::of_database(host, database).await;
     let pages = survey
         .open_copies(database)
@@ -73,7 +83,7 @@ pub(super) async fn cancel(
     Path(id): Path<u32>,
 ) -> Result<Json<DatabaseStatus>, ApiError> {
     let (host, database) = (admin.host(), admin.database(id)?);
-    let cancelled = host.cancel_move(database).await;
+    let cancelled = host.steering().cancel_move(database).await;
     cancelled.map_err(|refusal| ApiError::Move(database, refusal))?;
     let survey = Survey::of_database(host, database).await;
     Ok(Json(survey.describe(host, database)))

@@ -42,7 +42,7 @@ pub(super) async fn moved(
     Path(id): Path<u32>,
     body: Bytes,
 ) -> Result<Json<Move>, ApiError> {
-    let (request, nodes): (Move, _) = (parse_body(&body)?, admin.host().nodes());
+    let (request, nodes): (Move, _) = (parse_body(&body)?, admin.host().node().nodes());
     request
         .record(NodeId(id), &nodes, &admin.coordinator)
         .await?;

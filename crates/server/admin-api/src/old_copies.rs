@@ -47,7 +47,7 @@ impl Readings {
     /// Why the node is still needed, if it is.
     pub(super) async fn need_of(&self, host: &Host, node: NodeId) -> Option<String> {
         let deadline = Instant::now() + READ_THROUGH_TIMEOUT;
-        while let Some(report) = host.report(node).await {
+        while let Some(report) = host.peers().report(node).await {
             if let Some((database, path)) = report.set_aside.first() {
                 return Some(format!(
                     "{path} on node {node} may hold mail that database {database} gave up; run \
@@ -134,7 +134,7 @@ impl Reading {
             Vec::from_iter(databases.iter().map(|it| it.0)),
         );
         tokio::spawn(async move {
-            let at_once = (host.nodes().len() / NODES_PER_VERIFICATION).max(2);
+            let at_once = (host.node().nodes().len() / NODES_PER_VERIFICATION).max(2);
             let checks = stream::iter(ids).map(|id| is_whole(host.clone(), id));
             let mut checks = checks.buffer_unordered(at_once);
             while let Some(outcome) = checks.next().await {
@@ -172,7 +172,7 @@ async fn is_whole(host: Host, database: DatabaseId) -> Result<(), DatabaseId> {
 
 pub(super) fn databases_that_may_have_left(host: &Host, node: NodeId) -> Vec<(DatabaseId, u64)> {
     let if_it_may = |id| {
-        let record = host.assignment(id)?;
+        let record = host.node().assignment(id)?;
         (record.may_have_left(node, &host.layout().copies(id)))
             .then_some((id, record.placement_number))
     };
@@ -181,8 +181,8 @@ pub(super) fn databases_that_may_have_left(host: &Host, node: NodeId) -> Vec<(Da
 
 /// The databases of which some copy has found no source for a page.
 async fn lacking_pages(host: &Host) -> Vec<DatabaseId> {
-    let nodes = host.nodes();
-    let reports = join_all(nodes.iter().map(|&node| host.report(node))).await;
+    let nodes = host.node().nodes();
+    let reports = join_all(nodes.iter().map(|&node| host.peers().report(node))).await;
     let copies = reports.into_iter().flatten().flat_map(|it| it.copies);
     let lacks = |copy: &_| matches!(copy, CopyReport::Open(it) if it.pages_unrepairable > 0);
     copies

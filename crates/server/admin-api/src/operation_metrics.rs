@@ -15,7 +15,7 @@ use crate::metrics::counters;
 
 fn add_packing(registry: &mut Registry, host: &Host) {
     let accounts = Family::<_, Gauge>::default();
-    for (database, count) in host.accounts_to_pack() {
+    for (database, count) in host.copies().accounts_to_pack() {
         let labels = [("database", database.to_string())];
         accounts.get_or_create(&labels).set(count as i64);
     }

@@ -89,7 +89,10 @@ pub async fn give_up_accounts(
         if accept_data_loss {
             tracing::warn!("database {database}: asked to give up page {page}. {reason}");
             let change = Operation::Change(Change::GiveUpAccounts { page, from });
-            match once_sources_answer(|| admin.host().ask_database(database, change.clone())).await
+            match once_sources_answer(|| {
+                admin.host().calls().ask_database(database, change.clone())
+            })
+            .await
             {
                 Err(Refusal::Unavailable) => {
                     return Err(ApiError::Misplaced(AWAITS_SOURCES.into()));

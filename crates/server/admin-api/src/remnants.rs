@@ -24,7 +24,11 @@ pub struct Discard {
 }
 
 pub(crate) async fn list(State(admin): Shared) -> Result<Json<Remnants>, ApiError> {
-    let (history, _) = admin.host().archive().ok_or(ApiError::NoArchive)?;
+    let (history, _) = admin
+        .host()
+        .archiving()
+        .archive()
+        .ok_or(ApiError::NoArchive)?;
     let remnants = history.remnants().await.map_err(failure)?;
     Ok(Json(Remnants { remnants }))
 }
@@ -32,7 +36,7 @@ pub(crate) async fn list(State(admin): Shared) -> Result<Json<Remnants>, ApiErro
 /// Returns those that are left.
 pub(crate) async fn discard(State(admin): Shared, body: Bytes) -> Result<Json<Remnants>, ApiError> {
     let (order, host): (Discard, _) = (parse_body(&body)?, admin.host());
-    let (history, _) = host.archive().ok_or(ApiError::NoArchive)?;
+    let (history, _) = host.archiving().archive().ok_or(ApiError::NoArchive)?;
     let refuse = |why: &str| Err(ApiError::ArchiveRefused(why.to_owned()));
     if !order.accept_data_loss {
         return refuse(
@@ -41,6 +45,7 @@ pub(crate) async fn discard(State(admin): Shared, body: Bytes) -> Result<Json<Re
     }
     for id in admin.all_databases().await? {
         match host
+            .calls()
             .ask_database(id, Operation::Query(Query::AccountsConfirmed))
             .await
         {

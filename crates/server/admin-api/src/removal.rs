@@ -27,7 +27,10 @@ const STAND_IN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A wiped or restored coordinator does not know where the copies are, until an active says so.
 fn placed_record(host: &Host, database: DatabaseId, generation: u64) -> Option<Assignment> {
-    let record = host.assignment(database).map(|it| it.as_of(generation));
+    let record = host
+        .node()
+        .assignment(database)
+        .map(|it| it.as_of(generation));
     record.filter(|it| !it.doubted && it.published_epoch > Epoch(0))
 }
 
@@ -47,7 +50,10 @@ pub struct Removal {
 
 /// How the node would get in after its removal, as far as the nodes that answer know, and the remedy.
 async fn lasting_access(admin: &Admin, node: NodeId, has_new_token: bool) -> Option<&'static str> {
-    let (nodes, keys) = (admin.host().nodes(), admin.host().keyring().public_keys());
+    let (nodes, keys) = (
+        admin.host().node().nodes(),
+        admin.host().peers().keyring().public_keys(),
+    );
     let lacks_key = |other: &NodeId| *other != node && keys.iter().all(|it| it.0 != *other);
     if admin.has_cleartext_links && nodes.iter().any(lacks_key) {
         return Some(
@@ -134,6 +140,12 @@ async fn need_of_disks(admin: &Admin, node: NodeId) -> Result<Option<Need>, ApiE
              `candor database put-back`, and then move that folder elsewhere"
         ))));
     }
+    if let Some(database) = search.stand_in.first() {
+        return Ok(Some(Need::LastSource(format!(
+            "node {node} holds log of database {database} as a stand-in, which a repair may need. \
+             Bring all three copies of that database back"
+        ))));
+    }
     if let Some((disk, why)) = search.disks.unsearched.first() {
         return Ok(Some(Need::Unsearched(format!(
             "disk {disk} of node {node} cannot be searched for mail in set-aside ({why}). Mount it"
@@ -155,7 +167,12 @@ async fn need_of_disks(admin: &Admin, node: NodeId) -> Result<Option<Need>, ApiE
 
 /// A database that still names the node as a stand-in, once its active has had time to hear of a drain.
 async fn lasting_stand_in(host: &Host, node: NodeId) -> Option<DatabaseId> {
-    let named_by = || host.databases_with_stand_in(node).first().copied();
+    let named_by = || {
+        host.stand_ins()
+            .databases_with_stand_in(node)
+            .first()
+            .copied()
+    };
     let is_replaced = async {
         while named_by().is_some() {
             tokio::time::sleep(STAND_IN_POLL_INTERVAL).await;
@@ -179,7 +196,7 @@ pub(super) async fn remove(
     }
     let generation = admin.coordinator.generation().await?;
     let is_placed = |database| placed_record(host, database, generation).is_some();
-    let has_left = |database| is_placed(database) && !host.hosts(database).contains(&node);
+    let has_left = |database| is_placed(database) && !host.node().hosts(database).contains(&node);
     let needed = match host.layout().database_ids().all(has_left) {
         _ if removal.abandon_old_copies => None,
         true if let Some(database) = lasting_stand_in(host, node).await => {
@@ -215,9 +232,9 @@ pub(super) async fn remove(
             return access.map_or(Ok(()), |how| Err(ApiError::Misplaced(keeps_access(how))));
         }
         let databases = host.layout().database_ids();
-        let copies = databases.filter(|&it| host.hosts(it).contains(&node));
+        let copies = databases.filter(|&it| host.node().hosts(it).contains(&node));
         let in_doubt = host.layout().database_ids().find(|&it| !is_placed(it));
-        let mut others = host.nodes().to_vec();
+        let mut others = host.node().nodes().to_vec();
         others.retain(|it| *it != node && !orders.members.removed.contains(it));
         let why = match copies.count() {
             _ if others.len() < COPIES => format!("a cluster needs {COPIES} nodes"),
@@ -250,7 +267,7 @@ pub(super) async fn remove(
         removed: known.removed.clone(),
         ..known.tokens()
     };
-    match admin.events.have_saved(&host.nodes(), &news).await {
+    match admin.events.have_saved(&host.node().nodes(), &news).await {
         lacking if lacking.is_empty() => Ok((StatusCode::OK, Json(orders))),
         lacking => Err(ApiError::RemovalUnsaved(
             node,

@@ -24,10 +24,10 @@ pub(super) async fn check(
     body: Bytes,
 ) -> Result<Json<ScriptChecked>, ApiError> {
     let CheckScript { source } = parse_body(&body)?;
-    admin.host().await_level().await?;
+    admin.host().node().await_level().await?;
     let problem = admin
         .filter
-        .find_problem(source, admin.host().level())
+        .find_problem(source, admin.host().node().level())
         .await?;
     Ok(Json(ScriptChecked { problem }))
 }

@@ -1,6 +1,7 @@
 //! The routes of the status: whole, in parts, and as an overview.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
@@ -41,22 +42,30 @@ pub(super) async fn database(
 }
 
 pub(super) async fn overview(State(admin): Shared, latest: Latest) -> Encoded<Overview> {
-    let nodes = admin.host().nodes().len();
+    let nodes = admin.host().node().nodes().len();
     let make = async move { admin.overview().await };
     latest.json(nodes, make).await
 }
 
 pub(super) async fn whole(State(admin): Shared, latest: Latest) -> Encoded<ClusterStatus> {
-    let nodes = admin.host().nodes().len();
+    let nodes = admin.host().node().nodes().len();
     let make = async move {
-        let (status, archive) = tokio::join!(admin.status(), archive::status(admin.host()));
-        ClusterStatus { archive, ..status }
+        let (archive, cold) = (
+            archive::status(admin.host()),
+            admin.cold_status(Duration::MAX),
+        );
+        let (status, archive, cold) = tokio::join!(admin.status(), archive, cold);
+        ClusterStatus {
+            archive,
+            cold,
+            ..status
+        }
     };
     latest.json(nodes, make).await
 }
 
 pub(super) async fn summary(State(admin): Shared, latest: Latest) -> Encoded<Summary> {
-    let nodes = admin.host().nodes().len();
+    let nodes = admin.host().node().nodes().len();
     let make = async move { summarize(admin.status().await) };
     latest.json(nodes, make).await
 }

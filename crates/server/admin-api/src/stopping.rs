@@ -20,12 +20,13 @@ pub(super) async fn judge(
     State(admin): Shared,
     Path(id): Path<u32>,
 ) -> Result<Json<StopVerdict>, ApiError> {
-    let (host, node, nodes) = (admin.host(), admin.node(id)?, admin.host().nodes());
+    let (host, node, nodes) = (admin.host(), admin.node(id)?, admin.host().node().nodes());
     let unknown = admin.all_databases().await.err();
     let observing = admin.overseer.observe(Orders::default());
     let (observation, survey) = tokio::join!(observing, Survey::take(host, &nodes));
     let fleet = observation.fleet;
-    let mut reasons = Vec::from_iter(stop_risks(&fleet, node).iter().map(ToString::to_string));
+    let mut reasons = admin.overseer.obstacles_of_sites(node);
+    reasons.extend(stop_risks(&fleet, node).iter().map(ToString::to_string));
     let (obstacles, recorded) = tokio::join!(
         admin.overseer.obstacles_without(node, &fleet),
         obstacles_on_record(&admin, node, &fleet, &survey)
@@ -81,7 +82,7 @@ async fn obstacles_on_record(
     if own.clone().next().is_some() {
         obstacles.extend(admin.coordinator.write_problem().map(no_failover));
     }
-    let nodes = admin.host().nodes();
+    let nodes = admin.host().node().nodes();
     let can_vote =
         |it: NodeId| it != node && survey.report(it).is_some_and(|it| it.no_vote.is_none());
     let votes = nodes.iter().filter(|&&it| can_vote(it)).count();

@@ -59,12 +59,12 @@ async fn record_preference(
     node: NodeId,
 ) -> Result<(), ApiError> {
     let (started, mut next_ask) = (Instant::now(), Instant::now());
-    while (host.assignment(database)).is_none_or(|record| record.preferred() != node) {
+    while (host.node().assignment(database)).is_none_or(|record| record.preferred() != node) {
         if started.elapsed() > SWITCHOVER_TIMEOUT {
             return Err(ApiError::PreferenceUnrecorded(node));
         }
         if Instant::now() >= next_ask {
-            host.prefer(database, node);
+            host.steering().prefer(database, node);
             next_ask = Instant::now() + ASK_EVERY;
         }
         tokio::time::sleep(POLL).await;
@@ -75,7 +75,9 @@ async fn record_preference(
 /// Suspicion outlasts a fault, so an operator who has just mended a node is not refused.
 async fn await_recovery(host: &Host, node: NodeId) -> Result<(), ApiError> {
     let started = Instant::now();
-    while let Some(suspect) = (host.suspects().remove(&node)).filter(|it| it.well_for < WELL_FOR) {
+    while let Some(suspect) =
+        (host.node().suspects().remove(&node)).filter(|it| it.well_for < WELL_FOR)
+    {
         if started.elapsed() > SWITCHOVER_TIMEOUT {
             return Err(ApiError::NoSuccessor(format!(
                 "node {node} would lose the database straight away, since {}",
@@ -106,7 +108,7 @@ pub(super) async fn run(
             return Err(ApiError::SwitchoverUnfinished(to));
         }
         if status.active.is_some() && Instant::now() >= next_ask {
-            host.switchover(database, to);
+            host.steering().switchover(database, to);
             next_ask = Instant::now() + ASK_EVERY;
         }
         tokio::time::sleep(POLL).await;
@@ -126,7 +128,7 @@ async fn await_successor(
     let started = Instant::now();
     loop {
         let status = (Survey::of_database(host, database).await).describe(host, database);
-        let suspects = host.suspects();
+        let suspects = host.node().suspects();
         let may_recover = |copy: &CopySummary| {
             wanted.is_none_or(|node| node == copy.node) && copy.state != CopyState::Healthy
         };

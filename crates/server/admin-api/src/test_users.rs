@@ -51,7 +51,7 @@ pub(super) async fn ensure(State(admin): Shared, body: Bytes) -> Result<Json<Ens
     };
     let mut by_database = BTreeMap::<_, Vec<_>>::new();
     for address in users.addresses {
-        let database = admin.host().database_of(&address);
+        let database = admin.host().calls().database_of(&address);
         by_database.entry(database).or_default().push(address);
     }
     let created = stream::iter(by_database.into_values())
@@ -60,7 +60,7 @@ pub(super) async fn ensure(State(admin): Shared, body: Bytes) -> Result<Json<Ens
         .try_fold(0, |sum, created| async move { Ok(sum + created) })
         .await?;
     // So that a new cluster of `candor dev` has complete notes of orders by the time it is ready.
-    admin.host().renew_all_safeguards().await;
+    admin.host().order_notes().renew_all_safeguards().await;
     Ok(Json(Ensured { created }))
 }
 

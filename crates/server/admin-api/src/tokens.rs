@@ -21,6 +21,8 @@ use crate::routes::{Holder, Role};
 use crate::{Admin, ApiError, Shared};
 
 pub const ROLES: [Role; 3] = [Role::ReadOnly, Role::Helpdesk, Role::Admin];
+/// Only from then on does every node hide other tokens' events from a domain's token.
+pub(crate) const DOMAINS_LEVEL: u64 = 6;
 const PREFIX: &str = "candor_";
 const MIN_SECRET_DIGITS: usize = 32;
 const MAX_NAME_BYTES: usize = 64;
@@ -34,6 +36,9 @@ const RECHECK_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct Named {
     pub name: String,
     pub role: String,
+    /// It reaches only this domain's accounts.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub domain: Option<String>,
 }
 
 /// The only time that it is shown.
@@ -44,7 +49,33 @@ pub struct MadeToken {
 
 #[derive(Serialize, Deserialize)]
 pub struct Tokens {
-    pub tokens: Vec<NamedToken>,
+    pub tokens: Vec<ListedToken>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ListedToken {
+    pub name: String,
+    pub role: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub domain: Option<String>,
+    pub created_unix_seconds: i64,
+}
+
+/// A domain is stored as part of the role, as in `admin@example.org`. A release that knows no domains
+/// refuses such a role. It would drop a field of its own, and take the token for an unlimited one.
+impl From<NamedToken> for ListedToken {
+    fn from(stored: NamedToken) -> Self {
+        let (role, domain) = match stored.role.split_once('@') {
+            Some((role, domain)) => (role.into(), Some(domain.into())),
+            None => (stored.role, None),
+        };
+        Self {
+            name: stored.name,
+            role,
+            domain,
+            created_unix_seconds: stored.created_unix_seconds,
+        }
+    }
 }
 
 /// Requests that wait together share one.
@@ -68,7 +99,16 @@ impl Admin {
         token: &str,
         needed: Role,
     ) -> Result<(Holder, Result<(), ApiError>), ApiError> {
-        let surely = |name, role| Ok((Holder { name, role }, Ok(())));
+        let surely = |name, role| {
+            Ok((
+                Holder {
+                    name,
+                    role,
+                    domain: None,
+                },
+                Ok(()),
+            ))
+        };
         if self.overseer.shared_token().is_some() {
             self.events.gather_tokens_after_start().await;
         }
@@ -111,12 +151,14 @@ impl Admin {
             self.events.gather_tokens().await;
         }
         let known = find();
-        let NamedToken { name, role, .. } = known.ok_or(ApiError::BadToken)?;
+        let ListedToken {
+            name, role, domain, ..
+        } = known.ok_or(ApiError::BadToken)?.into();
         let role = role_named(&role).ok_or(ApiError::BadToken)?;
-        match is_current || is_looking {
-            true => surely(name, role),
-            false => Ok((Holder { name, role }, Err(ApiError::TokenUnchecked))),
-        }
+        let is_unrevoked = (is_current || is_looking)
+            .then_some(())
+            .ok_or(ApiError::TokenUnchecked);
+        Ok((Holder { name, role, domain }, is_unrevoked))
     }
 
     async fn recheck_tokens(&self) -> bool {
@@ -183,10 +225,11 @@ fn role_named(name: &str) -> Option<Role> {
     ROLES.into_iter().find(|it| it.name() == name)
 }
 
-pub(crate) async fn show_own(Extension(Holder { name, role }): Extension<Holder>) -> Json<Named> {
+pub(crate) async fn show_own(Extension(holder): Extension<Holder>) -> Json<Named> {
     Json(Named {
-        name,
-        role: role.name().into(),
+        name: holder.name,
+        role: holder.role.name().into(),
+        domain: holder.domain,
     })
 }
 
@@ -195,7 +238,7 @@ pub(crate) async fn list(State(admin): Shared) -> Result<Json<Tokens>, ApiError>
     admin.overseer.learn(&listed);
     admin.events.gather_tokens_of(&listed).await;
     let (members, seals) = (admin.overseer.membership(), admin.overseer.operator_seals());
-    let mut tokens = Vec::from_iter(valid(&members, &seals).cloned());
+    let mut tokens = Vec::from_iter(valid(&members, &seals).cloned().map(ListedToken::from));
     tokens.sort_by(|one, other| one.name.cmp(&other.name));
     Ok(Json(Tokens { tokens }))
 }
@@ -204,7 +247,7 @@ pub(crate) async fn add(
     State(admin): Shared,
     body: Bytes,
 ) -> Result<(StatusCode, Json<MadeToken>), ApiError> {
-    let Named { name, role } = parse_body(&body)?;
+    let Named { name, role, domain } = parse_body(&body)?;
     let refuse = |why: String| Err(ApiError::BadRequest(why));
     let is_plain = |it: u8| it.is_ascii_alphanumeric() || b"-_.@".contains(&it);
     if name.len() > MAX_NAME_BYTES
@@ -221,6 +264,10 @@ pub(crate) async fn add(
             ROLES.map(Role::name).join(", ")
         ))?;
     }
+    let role = match domain {
+        Some(domain) => format!("{role}@{}", checked_domain(&admin, &domain).await?),
+        None => role,
+    };
     let (token, known) = (
         format!("{PREFIX}{}", new_token()),
         admin.overseer.membership(),
@@ -273,6 +320,20 @@ pub(crate) async fn add(
     };
     admin.events.vouch_for(&made).await;
     Ok((StatusCode::CREATED, Json(MadeToken { token })))
+}
+
+async fn checked_domain(admin: &Admin, text: &str) -> Result<String, ApiError> {
+    let domain = crate::user_list::parse_domain(text)?;
+    if crate::names::check_plain(&format!("a@{domain}").parse()?).is_err() {
+        return Err(ApiError::BadRequest(
+            "give one plain domain, such as example.org".into(),
+        ));
+    }
+    admin.host().node().await_level().await?;
+    match admin.host().node().level() >= DOMAINS_LEVEL {
+        true => Ok(domain),
+        false => Err(ApiError::DomainTokenTooEarly),
+    }
 }
 
 pub(crate) async fn revoke(

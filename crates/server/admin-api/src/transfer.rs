@@ -1,17 +1,18 @@
 //! What `candor migrate` and `candor user export` ask of an account, and special uses.
 
+use axum::Extension;
 use axum::body::Bytes;
 use axum::extract::{Path, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{Extensions, HeaderMap, StatusCode};
-use candor_mail::Salvaging;
 use candor_mail::{AccountId, Address, Answer, Change, Operation, Query, Refusal, Step, Uses};
+use candor_mail::{HIDDEN_DAYS, Salvaging};
 use candor_protocol::MailService;
 use candor_protocol::imap::spelling::USES;
 use serde::{Deserialize, Serialize};
 
 use super::error::parse_body;
-use super::routes::TransferCall;
+use super::routes::{self, TransferCall, note_detail};
 use super::{Admin, ApiError, Shared};
 
 /// The bodies are the nodes' own calls and answers, so the command must be of the node's release.
@@ -30,8 +31,36 @@ pub struct SpecialUses {
     pub uses: Vec<String>,
 }
 
+/// For a domain's token. A migration raises marks that hold for the whole cluster, and stores what its command has packed.
+pub(super) fn allow_only_reading(body: &Bytes) -> Result<Vec<Address>, ApiError> {
+    match postcard::take_from_bytes(body) {
+        Ok((Operation::Change(_), _)) => Err(ApiError::NotForDomain(
+            "migrate, unhide or give up mail, or change a namespace",
+        )),
+        Ok((Operation::Query(Query::HiddenContent { id, .. }), _))
+            if !id.is_hidden_by_transfer() =>
+        {
+            Err(ApiError::NotForDomain("read that"))
+        }
+        // The handler refuses what is no call.
+        _ => Ok(Vec::new()),
+    }
+}
+
+/// For a domain's token. What is withdrawn or held is the operator's, and comes last in the list.
+fn keep_to_migrated_mail(answer: &mut Answer) {
+    if let Answer::Hidden(listed) = answer {
+        listed.retain(|it| it.id.is_hidden_by_transfer());
+        // Under a hold it would never expire.
+        for it in listed {
+            it.seconds_left = it.seconds_left.min(HIDDEN_DAYS * 24 * 60 * 60);
+        }
+    }
+}
+
 pub(super) async fn call(
     State(admin): Shared,
+    Extension(token): Extension<routes::Holder>,
     Path(address): Path<String>,
     headers: HeaderMap,
     body: Bytes,
@@ -45,21 +74,21 @@ pub(super) async fn call(
     let call = call.and_then(|it| Some((kind_of(&it)?, it)));
     let (kind, operation) =
         call.ok_or(ApiError::BadRequest("that is no call of a transfer".into()))?;
+    note_detail("call", describe(&operation));
     if let Operation::Change(Change::GiveUp { folder, uid }) = &operation {
         tracing::warn!("asked to give up UID {} in {folder:?} of {address}", uid.0);
     }
     if let Operation::Change(Change::GiveUpHidden(id)) = &operation {
         tracing::warn!("asked to give up the hidden message {id:?} of {address}");
     }
-    admin.host().await_level().await?;
+    admin.host().node().await_level().await?;
     let mut notes = Extensions::new();
     if let Some(kind) = kind {
         notes.insert(kind);
     }
     let name = address.parse()?;
-    let holder = match admin.meaning(&name).await {
-        Ok(it) => (it.into_account())
-            .map(|it| Holder(it.first_address, it.profile.incarnation.account_id())),
+    let account = match admin.meaning(&name).await {
+        Ok(it) => it.into_account(),
         Err(refusal) if expected.is_some() => {
             let answer = postcard::to_stdvec(&Err::<Answer, _>(refusal));
             return Ok((notes, answer.expect("an answer can be encoded")));
@@ -67,6 +96,12 @@ pub(super) async fn call(
         // A salvage reads on without the account's record.
         Err(_) => None,
     };
+    // A forcing or restore may have put withdrawn mail back into its folder.
+    if let Some(account) = account.as_ref().filter(|_| token.domain.is_some()) {
+        let (notes, incarnation) = (admin.host().order_notes(), account.profile.incarnation);
+        (notes.require_no_undone_lockout(&account.first_address, Some(incarnation))).await?;
+    }
+    let holder = account.map(|it| Holder(it.first_address, it.profile.incarnation.account_id()));
     if expected.is_some() && holder.is_some() && expected != holder {
         let why = format!("{name} has become another account's address since this command began");
         return Err(ApiError::BadRequest(why));
@@ -83,6 +118,9 @@ pub(super) async fn call(
             Ok(address) => admin.service.ask(&address, operation).await,
             Err(refusal) => Err(refusal),
         };
+    }
+    if let (Ok(answer), Some(_)) = (&mut answer, token.domain) {
+        keep_to_migrated_mail(answer);
     }
     let answer = postcard::to_stdvec(&(answer, holder)).expect("an answer can be encoded");
     Ok((notes, answer))
@@ -107,11 +145,32 @@ async fn keep_validities_rising(
     };
     admin
         .host()
+        .accounts()
         .raise_validities(&account.first_address)
         .await?;
     match source {
         Some(validity) => admin.mark_migration(&account.first_address, validity).await,
         None => Ok(()),
+    }
+}
+
+/// For the event, since an export, a migration and a salvage share one route.
+fn describe(operation: &Operation) -> &'static str {
+    let Operation::Change(change) = operation else {
+        return "read mail";
+    };
+    match change {
+        Change::Transfer {
+            step: Step::DestroyHidden(_),
+            ..
+        } => "destroy hidden mail",
+        Change::Transfer {
+            step: Step::Unhide(_),
+            ..
+        } => "put back hidden mail",
+        Change::SetNamespace(_) => "set the namespace",
+        _ if change.gives_up_message() => "give up a lost message",
+        _ => "copy mail in",
     }
 }
 

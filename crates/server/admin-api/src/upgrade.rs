@@ -35,7 +35,7 @@ pub struct Upgrade {
 }
 
 pub(super) async fn show(State(admin): Shared) -> Json<Upgrade> {
-    Json(survey(&admin, admin.host().level()).await)
+    Json(survey(&admin, admin.host().node().level()).await)
 }
 
 pub(super) async fn finish(State(admin): Shared) -> Result<Json<Upgrade>, ApiError> {
@@ -50,9 +50,9 @@ pub(super) async fn finish(State(admin): Shared) -> Result<Json<Upgrade>, ApiErr
 /// It ends this node instead if older nodes are serving that cluster, since they can finish their own upgrade.
 pub(super) async fn reach_served_level(admin: Arc<Admin>) {
     let (host, mut last_problem) = (admin.host(), String::new());
-    while !host.has_served_level() {
+    while !host.node().has_served_level() {
         sleep(RAISING_RETRY_PAUSE).await;
-        if !is_too_old_to_serve(host.level()) {
+        if !is_too_old_to_serve(host.node().level()) {
             continue;
         }
         // This node's folder may be an old copy, or may have lost its note of the level.
@@ -68,7 +68,7 @@ pub(super) async fn reach_served_level(admin: Arc<Admin>) {
         let is_older = |it: &&NodeStatus| it.build_level.is_some_and(|it| it < Build::this().level);
         let older = Vec::from_iter(status.nodes.iter().filter(is_older).map(|it| it.id.0));
         if !older.is_empty() {
-            return host.give_up(format!(
+            return host.node().give_up(format!(
                 "the cluster is at format level {level}, at which this release serves no mail, and nodes \
                  {older:?} run an older release. Start that release on this node again, run `candor \
                  upgrade finish`, and then upgrade this node"
@@ -122,7 +122,7 @@ async fn raise_cluster(admin: &Admin, status: &ClusterStatus, level: u64) -> Res
         raise(orders).map(|()| crate::tokens::seal_older_tokens(admin, orders))
     };
     let mut trial = admin.coordinator.orders().await?;
-    let before = admin.host().level().max(trial.levels.cluster);
+    let before = admin.host().node().level().max(trial.levels.cluster);
     raise(&mut trial)?;
     if before < LOWEST_SERVED_LEVEL {
         admin.mark_upgrade_from(before).await?;
@@ -139,7 +139,7 @@ async fn raise_cluster(admin: &Admin, status: &ClusterStatus, level: u64) -> Res
     admin.coordinator.change_orders(finish).await?;
     ask_all(admin, Operation::Change(Change::RaiseLevel { to: level })).await;
     _ = timeout(HEARING_TIMEOUT, await_nodes(admin, level)).await;
-    admin.host().renew_all_safeguards().await;
+    admin.host().order_notes().renew_all_safeguards().await;
     Ok(())
 }
 
@@ -147,11 +147,16 @@ async fn raise_cluster(admin: &Admin, status: &ClusterStatus, level: u64) -> Res
 async fn await_nodes(admin: &Admin, level: u64) {
     let host = admin.host();
     let hears = async |node| {
-        while host.report(node).await.is_some_and(|it| it.level < level) {
+        while host
+            .peers()
+            .report(node)
+            .await
+            .is_some_and(|it| it.level < level)
+        {
             sleep(HEARING_POLL_PAUSE).await;
         }
     };
-    join_all(host.nodes().iter().copied().map(hears)).await;
+    join_all(host.node().nodes().iter().copied().map(hears)).await;
 }
 
 fn refusal(nodes: &[NodeId], what: &str) -> ApiError {
@@ -187,7 +192,11 @@ async fn survey(admin: &Admin, level: u64) -> Upgrade {
 async fn ask_all(admin: &Admin, operation: Operation) -> Vec<(DatabaseId, Option<Answer>)> {
     let host = admin.host();
     let ask = async |id| {
-        let answer = timeout(ANSWER_TIMEOUT, host.ask_database(id, operation.clone())).await;
+        let answer = timeout(
+            ANSWER_TIMEOUT,
+            host.calls().ask_database(id, operation.clone()),
+        )
+        .await;
         (id, answer.ok().and_then(Result::ok))
     };
     join_all(host.layout().database_ids().map(ask)).await

@@ -14,8 +14,8 @@ use candor_protocol::MailService;
 use serde::{Deserialize, Serialize};
 
 use super::error::parse_body;
-use super::routes::Subject;
-pub(super) use super::user_restore::run as restore;
+use super::routes::{Holder, Subject};
+
 use super::{Admin, ApiError, Shared};
 
 /// Long enough for a failover.
@@ -62,6 +62,8 @@ pub struct User {
     pub messages: Option<u64>,
     pub bytes: Option<u64>,
     pub suspended: Option<bool>,
+    /// It does not run while the account is suspended.
+    pub has_active_script: Option<bool>,
     pub quota_bytes: Option<u64>,
 }
 
@@ -123,6 +125,10 @@ fn secret(password: Option<String>, hash: Option<String>) -> Result<Secret, ApiE
     }
 }
 
+pub(super) fn named_in_new_user(body: &Bytes) -> Result<Vec<Address>, ApiError> {
+    Ok(vec![parse_body::<NewUser>(body)?.address])
+}
+
 pub(super) async fn add(
     State(admin): Shared,
     body: Bytes,
@@ -140,13 +146,14 @@ pub(super) async fn show(
 ) -> Result<Json<User>, ApiError> {
     let address: Address = address.parse()?;
     let mut user = User {
-        database: admin.host().database_of(&address),
+        database: admin.host().calls().database_of(&address),
         address: address.clone(),
         first_address: None,
         available: false,
         messages: None,
         bytes: None,
         suspended: None,
+        has_active_script: None,
         quota_bytes: None,
     };
     match tokio::time::timeout(SHOW_TIMEOUT, fill_in(&admin, &mut user)).await {
@@ -154,7 +161,9 @@ pub(super) async fn show(
         Ok(result) => result?,
         Err(_) => {}
     }
-    user.database = (admin.host()).database_of(user.first_address.as_ref().unwrap_or(&address));
+    user.database = (admin.host())
+        .calls()
+        .database_of(user.first_address.as_ref().unwrap_or(&address));
     Ok(Json(user))
 }
 
@@ -173,6 +182,7 @@ async fn fill_in(admin: &Admin, user: &mut User) -> Result<(), ApiError> {
     };
     (user.available, user.messages, user.bytes) = (true, Some(messages), Some(bytes));
     user.suspended = Some(account.profile.access.is_suspended);
+    user.has_active_script = Some(account.profile.access.has_active_script);
     user.quota_bytes = account.profile.account.quota_bytes;
     user.address = account.name().clone();
     user.first_address = Some(account.first_address).filter(|it| *it != user.address);
@@ -200,15 +210,28 @@ pub(super) async fn set_quota(
 
 pub(super) async fn delete(
     State(admin): Shared,
+    Extension(holder): Extension<Holder>,
     Path(address): Path<String>,
 ) -> Result<StatusCode, ApiError> {
-    let name = address.parse()?;
+    match (
+        delete_by_name(&admin, address.parse()?).await,
+        holder.domain,
+    ) {
+        // Both would tell of a legal hold.
+        (Err(ApiError::HoldInDoubt | ApiError::Refused(Refusal::Invalid(_))), Some(_)) => {
+            Err(ApiError::NotForDomain("delete this account"))
+        }
+        (result, _) => result,
+    }
+}
+
+async fn delete_by_name(admin: &Admin, name: Address) -> Result<StatusCode, ApiError> {
     admin.require_no_undone_hold(&name).await?;
     admin.settle_undone_orders_before_deletion(&name).await?;
     if let Some(account) = admin.meaning(&name).await?.into_account() {
         _ = admin.events.erase_once_deleted(&account).await;
     }
-    let result = edit_by_name(&admin, &name, &Change::DeleteAccount).await;
+    let result = edit_by_name(admin, &name, &Change::DeleteAccount).await;
     let (account, committed) = match &result {
         Ok((account, committed)) => (account.clone(), Some(*committed)),
         // An earlier try may have deleted it without hearing so.

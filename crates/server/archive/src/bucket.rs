@@ -82,7 +82,13 @@ pub(crate) struct Listing {
 impl Bucket {
     /// Makes no request. S3's endpoint, region and credentials come from the `AWS_` variables.
     pub fn open(url: &str) -> Result<Self> {
-        Self::open_with_retries(url, S3_RETRIES)
+        Self::open_with_retries(url, S3_RETRIES, None)
+    }
+
+    /// For a store on another system than the archive's. If any variable begins with that prefix and
+    /// then `AWS_`, only those count.
+    pub fn open_apart(url: &str, variable_prefix: &str) -> Result<Self> {
+        Self::open_with_retries(url, S3_RETRIES, Some(variable_prefix))
     }
 
     /// For long work that a failure would undo: it backs off for as long as a request may take.
@@ -90,11 +96,15 @@ impl Bucket {
         Ok(Self {
             hasty: Self::open(url)?.store,
             backs_off: true,
-            ..Self::open_with_retries(url, usize::MAX)?
+            ..Self::open_with_retries(url, usize::MAX, None)?
         })
     }
 
-    fn open_with_retries(url: &str, max_retries: usize) -> Result<Self> {
+    fn open_with_retries(
+        url: &str,
+        max_retries: usize,
+        variable_prefix: Option<&str>,
+    ) -> Result<Self> {
         let bad = || ArchiveError::BadUrl(url.to_owned());
         let under = |prefix: &str| Path::parse(prefix).map_err(|_| bad());
         if let Some(folder) = Self::folder_of(url) {
@@ -108,7 +118,7 @@ impl Bucket {
         if name.is_empty() || !name.bytes().all(is_name) {
             return Err(bad());
         }
-        let s3 = s3::clients(name, max_retries);
+        let s3 = s3::clients(name, max_retries, variable_prefix);
         let s3 = s3.map_err(|error| ArchiveError::Unavailable {
             url: url.to_owned(),
             cause: error.to_string(),
@@ -198,7 +208,7 @@ impl Bucket {
     }
 
     /// The caller reads it back.
-    pub(crate) async fn write(&self, name: &str, bytes: Bytes) -> Result<()> {
+    pub async fn write(&self, name: &str, bytes: Bytes) -> Result<()> {
         self.write_as(name, bytes, WriteMode::Replace).await
     }
 
@@ -263,6 +273,11 @@ impl Bucket {
     pub async fn check(&self) -> Result<()> {
         let found = self.request(self.store.list_with_delimiter(None)).await?;
         (found.map(drop)).ok_or_else(|| self.failure("there is no such bucket".to_owned()))
+    }
+
+    /// Those directly under a prefix. They may be empty.
+    pub async fn folders(&self, prefix: &str) -> Result<Vec<String>> {
+        Ok(self.list(prefix).await?.folders)
     }
 
     pub(crate) async fn list(&self, prefix: &str) -> Result<Listing> {
@@ -335,7 +350,7 @@ impl Bucket {
     }
 
     /// The same, with their sizes. It takes as long as it needs, while each page comes in time.
-    pub(crate) async fn list_with_sizes(&self, prefix: &str) -> Result<Vec<(String, u64)>> {
+    pub async fn list_with_sizes(&self, prefix: &str) -> Result<Vec<(String, u64)>> {
         let mut pages = (self.store.list(Some(&prefix.into()))).try_chunks(NAMES_A_PAGE);
         let mut objects = Vec::new();
         loop {

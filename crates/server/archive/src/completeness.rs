@@ -15,6 +15,7 @@ use tokio::sync::watch;
 use crate::error::damage;
 use crate::format::note;
 use crate::history::Shared;
+use crate::own_folder::FirstFolder;
 use crate::timeline::REQUESTS_IN_FLIGHT;
 use crate::{Damaged, Flaw, History, Result, UnixMs};
 
@@ -93,7 +94,11 @@ pub(crate) fn marks_object(history: &str, node: u32) -> String {
 
 /// Repeats the [`Saved`] of the node's marks.
 pub(crate) fn serial_object(history: &str, node: u32) -> String {
-    format!("{history}/serials/{node}")
+    format!("{}/{node}", serials_folder(history))
+}
+
+pub(crate) fn serials_folder(history: &str) -> String {
+    format!("{history}/serials")
 }
 
 impl Shared {
@@ -138,7 +143,8 @@ impl History {
         self.0.saved.subscribe()
     }
 
-    pub(crate) fn last_saved(&self) -> Option<Saved> {
+    /// This node's last write of its marks.
+    pub fn last_saved(&self) -> Option<Saved> {
         *self.0.saved.borrow()
     }
 
@@ -177,6 +183,13 @@ impl History {
         Ok(lacks_write(saved, in_marks, repeated.map_err(|it| it.flaw)))
     }
 
+    pub(crate) async fn has_marks_of(&self, node: u32, saved: Saved) -> Result<bool> {
+        let in_marks = self.marks_in(self.marks_object(node)).await?.ok();
+        let object = serial_object(&self.description().name(), node);
+        let repeated = damage(self.note(&object).await)?.map_err(|it| it.flaw);
+        Ok(!lacks_write(saved, in_marks.map(|it| it.saved), repeated))
+    }
+
     /// Adds to this node's marks, unless the archive no longer has the id for which they were made.
     pub async fn save_marks(&self, archive: u64, new: &[CompletenessMark]) -> Result<()> {
         let _turn = self.0.saving_marks.lock().await;
@@ -212,6 +225,7 @@ impl History {
         let bytes = note::encode(&saved, &self.seal(&object));
         self.bucket().overwrite(&object, bytes).await?;
         self.0.saved.send_replace(Some(saved));
+        *self.0.first_folder.lock() = FirstFolder::Needless;
         Ok(())
     }
 

@@ -15,7 +15,7 @@ use crate::catalogue::Catalogue;
 use crate::completeness::TailEnds;
 use crate::error::damage;
 use crate::label::label_objects;
-use crate::own_folder::LastAdded;
+use crate::own_folder::{FirstFolder, LastAdded};
 use crate::read::{Caches, Reserver, RestoreBounds, Served, When};
 use crate::{
     ArchiveError, Bucket, Damaged, Description, Flaw, Key, Ownership, Result, Saved, UnixMs,
@@ -52,6 +52,7 @@ pub(crate) struct Shared {
     pub saved: watch::Sender<Option<Saved>>,
     /// What this process has uploaded, by the archive's id.
     pub tails: Mutex<BTreeMap<u64, TailEnds>>,
+    pub first_folder: Mutex<FirstFolder>,
     pub last_added: Mutex<Option<LastAdded>>,
     pub saving_marks: tokio::sync::Mutex<()>,
     pub watched: tokio::sync::Mutex<Option<crate::twins::Watched>>,
@@ -75,6 +76,7 @@ impl Shared {
             node: OnceLock::new(),
             saved: watch::Sender::default(),
             tails: Mutex::default(),
+            first_folder: Mutex::default(),
             last_added: Mutex::default(),
             saving_marks: Default::default(),
             watched: Default::default(),

@@ -13,6 +13,7 @@ mod bucket;
 mod catalogue;
 mod completeness;
 mod credentials;
+mod domain_notes;
 mod error;
 mod format;
 mod history;

@@ -22,17 +22,18 @@ pub use coordinator::{
     BuiltInCoordinator, Coordinator, CoordinatorAddress, CoordinatorError, LastSeen, Orders,
     PlannerLease,
 };
-pub use coordinator::{Safeguard, SafeguardNote, Safeguards, UnbrokenRun};
+pub use coordinator::{Commit, Forcing, KeptOrders, LoginTarget, TakenNames, nodes_to_save_on};
+pub use coordinator::{DomainClaim, DomainLimits, DomainRecord};
+pub use coordinator::{EVERY_ACCOUNT, Safeguard, SafeguardNote, Safeguards, UnbrokenRun};
 pub use crowd::{Crowd, Origin};
 pub use first_racks::FirstRacks;
 pub use layout::{Layout, LayoutError};
 pub use levels::{Build, BuildTooOld, Levels};
 pub use links::keyring::{Keyring, LinkKey, PublicLinkKey};
-pub use links::losses::{packets_in_flight, silence_of};
+pub use links::losses::{is_open_and_settled, packets_in_flight, silence_of};
 pub use links::old_peers::find_old_peers;
 pub use links::{
-    Lane, LinkHandler, LinkSettings, Links, MAX_FRAME_BYTES, Parts, PeerTls, Secret,
-    after_ready_tasks, certified_name,
+    Lane, LinkHandler, LinkSettings, Links, MAX_FRAME_BYTES, Parts, PeerTls, Secret, certified_name,
 };
 pub use membership::{DefaultFoldersOrder, OrderedFolder};
 pub use membership::{ExpiryOrder, Member, Membership, NamedToken, TokenHash};

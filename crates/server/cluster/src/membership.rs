@@ -18,6 +18,12 @@ pub struct Membership {
     /// Level 5. How often an added node's own config has changed its rack, and the latest.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub later_racks: BTreeMap<NodeId, (u64, Option<String>)>,
+    /// Level 6. The same for its site.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub later_sites: BTreeMap<NodeId, (u64, String)>,
+    /// Level 6. How often each site was declared gone, or back. So it is odd while the site is gone.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub site_changes: BTreeMap<String, u64>,
     /// Of the nodes that were added.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub token_hashes: BTreeSet<TokenHash>,
@@ -50,6 +56,9 @@ pub struct Membership {
     /// Level 4. Then a forcing or a restore may have undone a legal hold.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub has_had_holds: bool,
+    /// Level 6. Then a change that adds to a domain must look for that domain's limits.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub has_had_domain_limits: bool,
     /// Their numbers follow those of the layout.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub added_databases: Vec<crate::AddedDatabase>,
@@ -125,6 +134,9 @@ pub struct Member {
     pub admin: String,
     /// Without one, the node is a rack of its own.
     pub rack: Option<String>,
+    /// Its data centre. Level 6.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub site: Option<String>,
 }
 
 impl Membership {
@@ -155,6 +167,8 @@ impl Membership {
         self.expiry = self.expiry.max(other.expiry);
         has_later_order |= other.has_had_holds && !self.has_had_holds;
         self.has_had_holds |= other.has_had_holds;
+        has_later_order |= other.has_had_domain_limits && !self.has_had_domain_limits;
+        self.has_had_domain_limits |= other.has_had_domain_limits;
         for (&node, &changes) in &other.drain_changes {
             let own = self.drain_changes.entry(node).or_default();
             has_later_order |= changes > *own;
@@ -187,16 +201,32 @@ impl Membership {
         has_later_order |= keep_highest(&mut self.credential_serials, &other.credential_serials);
         has_later_order |= keep_highest(&mut self.serials_in_use, &other.serials_in_use);
         has_later_order |= keep_highest(&mut self.later_racks, &other.later_racks);
+        has_later_order |= keep_highest(&mut self.later_sites, &other.later_sites);
+        has_later_order |= keep_highest(&mut self.site_changes, &other.site_changes);
         has_later_order || has_higher_source || before != size(self)
     }
 
-    /// In its latest rack.
+    /// In its latest rack and site.
     pub fn added_member(&self, node: NodeId) -> Option<Member> {
         let mut member = self.added.get(&node)?.clone();
         if let Some((_, rack)) = self.later_racks.get(&node) {
             member.rack.clone_from(rack);
         }
+        if let Some((_, site)) = self.later_sites.get(&node) {
+            member.site = Some(site.clone());
+        }
         Some(member)
+    }
+
+    pub fn is_site_gone(&self, site: &str) -> bool {
+        self.site_changes.get(site).is_some_and(|it| it % 2 == 1)
+    }
+
+    pub fn set_site_gone(&mut self, site: &str, is_gone: bool) {
+        if self.is_site_gone(site) != is_gone {
+            let changes = self.site_changes.entry(site.to_owned()).or_default();
+            *changes = changes.saturating_add(1);
+        }
     }
 
     /// Whether the node has since run with a token and key from a later `node add`.

@@ -8,6 +8,8 @@ use candor_tls::PairFiles;
 #[derive(Clone, PartialEq)]
 pub struct Etcd {
     pub urls: Vec<String>,
+    /// The site of each of its members, or none.
+    pub sites: Vec<String>,
     /// Present if the URLs are `https`.
     pub tls: Option<EtcdFiles>,
 }
@@ -53,7 +55,8 @@ impl Etcd {
                 own,
             }),
         };
-        Ok(Self { urls, tls })
+        let sites = Vec::new();
+        Ok(Self { urls, sites, tls })
     }
 
     /// The first URL that leaves this host without TLS. No name is looked up.

@@ -4,6 +4,7 @@ mod accounts;
 mod archive;
 mod auth;
 pub mod certificates;
+mod cold;
 pub mod data_folder;
 mod etcd;
 mod fleet;
@@ -14,6 +15,7 @@ mod read;
 mod repair;
 mod restore_plan;
 mod security;
+mod sites;
 #[cfg(test)]
 mod tests;
 mod tokens;
@@ -34,19 +36,35 @@ pub use archive::{Archive, ArchiveOptions, check_archive_url, read_archive_key};
 pub use auth::Auth;
 pub use candor_cluster::Member;
 pub use candor_planner::COPIES;
+pub use cold::{Cold, ColdOptions};
 pub use data_folder::DataFolder;
 pub use etcd::{Etcd, EtcdPaths, check_etcd_url};
-pub use fleet::{FleetSettings, check_host_and_port, check_rack_name, number_racks};
+pub use fleet::{FleetSettings, check_host_and_port, check_rack_name, check_site_name};
 pub use link_keys::LinkKeys;
 pub use proxies::Proxies;
 pub use repair::RepairTable;
 pub use restore_plan::RestorePlan;
 pub use security::{Network, NodeFiles, Security, TlsFiles};
+pub use sites::{SiteMistake, first_racks, site_mistakes};
 pub use tokens::{OPERATOR, new_token, token_hash};
 
 pub const DEFAULT_CACHE_MIB: u64 = 1024;
+/// The flush map of a full copy, 200 GB, at its largest.
+pub const FULL_MAP_MIB: u64 = 128;
+/// Of its 64 MiB, each copy but the first leaves so much for flush maps. The rest come out of the cache.
+pub const MAP_MIB_A_FURTHER_COPY: u64 = 24;
+/// The cache keeps one part in so many, however large the maps are. Without it no mail would flow.
+pub const CACHE_PARTS: u64 = 4;
 pub const MAX_CACHE_MIB: u64 = 1 << 24;
 const MIB: u64 = 1 << 20;
+
+/// The default, or more if the flush maps of so many full copies need it.
+pub fn cache_mib_for(copies: u64) -> u64 {
+    let owed = copies * FULL_MAP_MIB - copies.saturating_sub(1) * MAP_MIB_A_FURTHER_COPY;
+    (owed * CACHE_PARTS)
+        .div_ceil(CACHE_PARTS - 1)
+        .max(DEFAULT_CACHE_MIB)
+}
 
 #[derive(Clone, PartialEq)]
 pub struct Config {
@@ -76,6 +94,7 @@ pub struct Config {
     pub events: candor_recorder::Settings,
     pub repair: RepairSettings,
     pub archive: Option<Archive>,
+    pub cold: Option<Cold>,
     pub cluster: Cluster,
 }
 

@@ -69,6 +69,7 @@ struct Document {
     events: Option<Spanned<candor_recorder::Settings>>,
     repair: Option<Spanned<RepairTable>>,
     archive: Option<Spanned<Archive>>,
+    cold: Option<Spanned<Cold>>,
     cluster: ClusterTable,
     #[serde(default)]
     fleet: FleetSettings,
@@ -123,6 +124,9 @@ struct ClusterTable {
 struct CoordinatorTable {
     /// The URLs of etcd's members.
     etcd: Option<Spanned<Vec<Spanned<String>>>>,
+    /// The site of each member, in the order of `etcd`. A node asks those in its own site first.
+    #[serde(default)]
+    etcd_sites: Vec<Spanned<String>>,
     /// The CA of their certificates.
     etcd_ca: Option<PathBuf>,
     /// This node's certificate for etcd, if that asks for one.
@@ -144,6 +148,8 @@ struct NodeTable {
     admin: Spanned<String>,
     /// Without one, the node is a rack of its own.
     rack: Option<Spanned<String>>,
+    /// Its data centre. Give every node one, or none.
+    site: Option<Spanned<String>>,
     /// It joined after the cluster was made.
     #[serde(default)]
     added: bool,
@@ -287,8 +293,15 @@ impl Document {
                         .or_else(|why| refuse(table, why))
                 })
                 .transpose()?,
+            cold: self.cold()?,
             cluster,
         })
+    }
+
+    fn cold(&self) -> Result<Option<Cold>, Mistake> {
+        let archive = self.archive.as_ref().map(Spanned::get_ref);
+        let check = |it: &Spanned<Cold>| it.get_ref().check(archive).or_else(|why| refuse(it, why));
+        self.cold.as_ref().map(check).transpose()
     }
 
     fn protection(&self, folder: &Path) -> Result<(TlsFiles, Security), Mistake> {
@@ -361,16 +374,21 @@ fn coordinator(
         etcd_certificate: written.etcd_certificate.clone(),
         etcd_key: written.etcd_key.clone(),
     };
+    let sites = (written.etcd_sites.iter().map(site)).collect::<Result<_, _>>()?;
     match (&written.etcd, &written.built_in) {
         (Some(urls), None) if urls.get_ref().is_empty() => refuse(urls, "etcd needs a URL"),
         (Some(urls), None) => (urls.get_ref().iter())
             .map(|url| check_etcd_url(url.get_ref()).or_else(|problem| refuse(url, problem)))
             .collect::<Result<_, _>>()
             .and_then(|it| Etcd::new(it, &paths, folder).or_else(|why| refuse(urls, why)))
-            .map(CoordinatorChoice::Etcd),
+            .map(|etcd| CoordinatorChoice::Etcd(Etcd { sites, ..etcd })),
         (None, Some(address)) => host_and_port(address).map(CoordinatorChoice::BuiltIn),
         _ => refuse(table, "give either `etcd` or `built_in`"),
     }
+}
+
+fn site(name: &Spanned<String>) -> Result<String, Mistake> {
+    check_site_name(name.get_ref()).or_else(|why| refuse(name, why))
 }
 
 fn members(tables: &Spanned<Vec<NodeTable>>) -> Result<BTreeMap<NodeId, Member>, Mistake> {
@@ -380,6 +398,7 @@ fn members(tables: &Spanned<Vec<NodeTable>>) -> Result<BTreeMap<NodeId, Member>,
             |it: &Spanned<String>| check_rack_name(it.get_ref()).or_else(|why| refuse(it, why));
         let member = Member {
             rack: table.rack.as_ref().map(rack).transpose()?,
+            site: table.site.as_ref().map(site).transpose()?,
             peer: host_and_port(&table.peer)?,
             admin: host_and_port(&table.admin)?,
         };

@@ -34,6 +34,8 @@ pub struct RestorePlan {
     pub left_empty: BTreeSet<DatabaseId>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_had_holds: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_had_domain_limits: bool,
     /// The archive has each new password, suspension or the like that its cluster took.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_every_order: bool,

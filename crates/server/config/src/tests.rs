@@ -9,6 +9,7 @@ fn example() -> Config {
         peer: format!("host{id}:4"),
         admin: format!("host{id}:3"),
         rack: Some(format!("hall-1/{id}")),
+        site: Some(format!("town-{id}")),
     };
     let paths = EtcdPaths {
         etcd_ca: Some("ca".into()),
@@ -82,6 +83,13 @@ fn example() -> Config {
             keep_days: 7,
             ..Archive::default()
         }),
+        cold: Some(Cold {
+            url: Some("s3://other/mail".into()),
+            site: Some("east".into()),
+            settle_seconds: 5,
+            former: vec!["file:///old".into()],
+            ..Cold::default()
+        }),
         cluster: Cluster {
             keys: Keys::generate(),
             token_hashes: Default::default(),
@@ -97,6 +105,7 @@ fn example() -> Config {
             first_racks: FirstRacks::new(vec![1, 2, 3]),
             fleet: FleetSettings {
                 rebuild_after_seconds: 5,
+                site_catch_up_mbit: 7,
             },
             coordinator: CoordinatorChoice::Etcd(etcd.unwrap()),
             members: (1..=3).map(|id| (NodeId(id), member(id))).collect(),

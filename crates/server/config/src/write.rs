@@ -80,7 +80,8 @@ admin_token = {admin_token}
 {token_hashes}{link_keys}
 {fleet}
 [coordinator]
-{coordinator}{archive}"#,
+{coordinator}{archive}{cold}"#,
+            cold = (self.cold.as_ref()).map_or(String::new(), |it| it.to_toml()),
             archive = (self.archive.as_ref()).map_or(String::new(), |it| it.to_toml()),
             node = self.node,
             data_dir = quoted(&self.data_dir.to_string_lossy()),
@@ -138,12 +139,9 @@ admin_token = {admin_token}
             let (peer, admin) = (quoted(&member.peer), quoted(&member.admin));
             text += &format!("\n[[nodes]]\nid = {id}\npeer = {peer}\nadmin = {admin}\n");
             text.extend(cluster.added.get(id).map(|_| "added = true\n"));
-            text.extend(
-                member
-                    .rack
-                    .iter()
-                    .map(|it| format!("rack = {}\n", quoted(it))),
-            );
+            for (key, name) in [("rack", &member.rack), ("site", &member.site)] {
+                text.extend(name.iter().map(|it| format!("{key} = {}\n", quoted(it))));
+            }
         }
         text
     }
@@ -181,6 +179,9 @@ fn pair_lines(purpose: &str, files: &PairFiles) -> String {
 
 fn etcd_lines(etcd: &Etcd) -> String {
     let mut text = format!("etcd = {}\n", Value::from(etcd.urls.clone()));
+    if !etcd.sites.is_empty() {
+        text += &format!("etcd_sites = {}\n", Value::from(etcd.sites.clone()));
+    }
     if let Some(files) = &etcd.tls {
         text += &path_line("etcd_ca", &files.ca);
         text.extend(files.own.iter().map(|own| pair_lines("etcd", own)));

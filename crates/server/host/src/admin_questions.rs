@@ -1,22 +1,23 @@
 //! Carries what the nodes' admin APIs ask each other about events and timings. It means nothing here.
 
 use std::pin::Pin;
+use std::sync::Arc;
 
 use candor_replica::NodeId;
 
-use crate::Host;
 use crate::peers::Asker;
+use crate::peers::Peers;
 use crate::wire::{Question, Response};
 
 pub type AdminAnswerer =
     Box<dyn Fn(Vec<u8>) -> Pin<Box<dyn Future<Output = Option<Vec<u8>>> + Send>> + Send + Sync>;
 
-impl Host {
+impl Peers {
     /// # Panics
     /// If called twice.
     pub fn serve_admin_questions(&self, answerer: AdminAnswerer) {
         assert!(
-            self.0.admin_answerer.set(answerer).is_ok(),
+            self.admin_answerer.set(answerer).is_ok(),
             "a node has one admin API"
         );
     }
@@ -29,14 +30,14 @@ impl Host {
         }
     }
 
-    pub(crate) fn answer_admin(&self, question: Vec<u8>, asker: Asker) {
-        let Some(answerer) = self.0.admin_answerer.get() else {
+    pub(crate) fn answer_admin(self: &Arc<Self>, question: Vec<u8>, asker: Asker) {
+        let Some(answerer) = self.admin_answerer.get() else {
             return self.respond(asker, Response::Nothing);
         };
-        let (host, answer) = (self.clone(), answerer(question));
-        self.0.runtime.spawn(async move {
+        let (peers, answer) = (self.clone(), answerer(question));
+        self.node.runtime.spawn(async move {
             let answer = answer.await.map(|it| Response::Admin(it.into()));
-            host.respond(asker, answer.unwrap_or(Response::Nothing));
+            peers.respond(asker, answer.unwrap_or(Response::Nothing));
         });
     }
 }

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use candor_archive::UnixMs;
@@ -14,7 +15,8 @@ use parking_lot::RwLock;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
-use crate::Host;
+use crate::node_state::NodeState;
+use crate::peers::Peers;
 use crate::wire::{Question, Response};
 
 const ASK_EVERY: Duration = Duration::from_secs(2);
@@ -117,15 +119,15 @@ impl Default for Clocks {
     }
 }
 
-impl Host {
+impl NodeState {
     /// The time on which two nodes agree within 300 ms. `None` if no two do.
     pub fn agreed_time(&self) -> Option<UnixMs> {
-        self.0.clocks.fine.read().agreed(UnixMs::now())
+        self.clocks.fine.read().agreed(UnixMs::now())
     }
 
     /// The time on which two nodes agree within two minutes. Without one, put the decision off.
     pub fn agreed_unix_seconds(&self) -> Option<u64> {
-        let agreed = self.0.clocks.coarse.read().agreed(UnixMs::now())?;
+        let agreed = self.clocks.coarse.read().agreed(UnixMs::now())?;
         Some(agreed.0 / 1000)
     }
 
@@ -133,7 +135,7 @@ impl Host {
     /// Clocks that agree closely outvote one that is a minute off, which is long for an OAuth token.
     pub async fn await_agreed_unix_seconds(&self) -> Option<u64> {
         let began = Instant::now();
-        while self.0.clocks.coarse.read().by_node.len() < 2
+        while self.clocks.coarse.read().by_node.len() < 2
             && self.agreed_unix_seconds().is_none()
             && began.elapsed() < FIRST_READINGS_TIMEOUT
         {
@@ -148,23 +150,25 @@ impl Host {
     /// Bounds on the true time, for a period that must not end early: begin it at the upper, and end
     /// it by the lower.
     pub fn unix_seconds_range(&self) -> Option<RangeInclusive<u64>> {
-        let range = self.0.clocks.coarse.read().agreed_range(UnixMs::now())?;
+        let range = self.clocks.coarse.read().agreed_range(UnixMs::now())?;
         Some(range.start() / 1000..=range.end() / 1000)
     }
+}
 
+impl Peers {
     /// A few nodes that are up, so that each node is asked by as few. Those that it pings come first,
     /// since a question to any other would keep that link from dozing.
     fn clock_peers(&self) -> Vec<NodeId> {
-        let mut peers = self.nodes().to_vec();
-        peers.retain(|&it| it != self.me() && self.is_up(it));
-        let partners = self.0.health.partners();
-        peers.sort_by_key(|&it| (!partners.contains(&it), it < self.me(), it));
+        let mut peers = self.node.nodes().to_vec();
+        peers.retain(|&it| it != self.node.me() && self.is_up(it));
+        let partners = self.node.health.partners();
+        peers.sort_by_key(|&it| (!partners.contains(&it), it < self.node.me(), it));
         peers.truncate(MAX_OTHER_CLOCKS);
         peers
     }
 
     async fn read_clock(&self, node: NodeId) {
-        let (clocks, asked_at) = (&self.0.clocks, Instant::now());
+        let (clocks, asked_at) = (&self.node.clocks, Instant::now());
         let asking = timeout(COARSE.max_round_trip, self.ask(node, Question::Time));
         if let Ok(Response::Time(time)) = asking.await {
             let took = asked_at.elapsed();
@@ -175,14 +179,14 @@ impl Host {
     }
 }
 
-pub(crate) async fn read_other_clocks(host: Host) {
-    let clocks = &host.0.clocks;
+pub(crate) async fn read_other_clocks(peers: Arc<Peers>) {
+    let clocks = &peers.node.clocks;
     let (mut asked, mut changed_at) = (Vec::new(), Instant::now());
     loop {
-        if std::mem::replace(&mut asked, host.clock_peers()) != asked {
+        if std::mem::replace(&mut asked, peers.clock_peers()) != asked {
             changed_at = Instant::now();
         }
-        join_all(asked.iter().map(|&node| host.read_clock(node))).await;
+        join_all(asked.iter().map(|&node| peers.read_clock(node))).await;
         let is_early = clocks.fine.read().by_node.len() < 2 && changed_at.elapsed() < ASK_EVERY;
         let pause = match is_early {
             true => ASK_AT_FIRST_EVERY,

@@ -2,6 +2,7 @@
 //! covers all of this node's databases that have asked meanwhile.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use candor_disk::DatabaseId;
@@ -13,8 +14,10 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::Host;
+use crate::copies::Copies;
+use crate::node_state::NodeState;
 use crate::peers::Asker;
+use crate::peers::Peers;
 use crate::wire::{Question, Response};
 
 /// Longer than a call to the coordinator may take.
@@ -33,8 +36,11 @@ pub(crate) struct Commit {
     pub timeline: Epoch,
 }
 
-#[derive(Default)]
+/// Notes commits in the coordinator, for actives that have no third disk.
 pub(crate) struct CommitNotes {
+    pub node: Arc<NodeState>,
+    pub peers: Arc<Peers>,
+    pub copies: Arc<Copies>,
     next: Mutex<Batch>,
     is_wanted: Notify,
 }
@@ -46,7 +52,17 @@ struct Batch {
     is_noted: watch::Sender<()>,
 }
 
-impl Host {
+impl CommitNotes {
+    pub(crate) fn new(node: Arc<NodeState>, peers: Arc<Peers>, copies: Arc<Copies>) -> Self {
+        Self {
+            node,
+            peers,
+            copies,
+            next: Default::default(),
+            is_wanted: Default::default(),
+        }
+    }
+
     /// Has `writer`, which may be this node, note the position. Returns whether the coordinator has it.
     pub(crate) async fn note_through(
         &self,
@@ -60,36 +76,40 @@ impl Host {
             position,
         };
         let question = Question::Note([(database, Commit { point, timeline })].into());
-        match writer == self.me() {
+        match writer == self.node.me() {
             true => self.note_commit(database, commit).await,
             false => matches!(
-                timeout(ANSWER_TIMEOUT, self.ask(writer, question)).await,
+                timeout(ANSWER_TIMEOUT, self.peers.ask(writer, question)).await,
                 Ok(Response::Echo)
             ),
         }
     }
 
     /// For an active that cannot reach the coordinator. Only the notes of a database's copies are read.
-    pub(crate) fn note_for_active(&self, commits: BTreeMap<DatabaseId, Commit>, asker: Asker) {
-        if !commits.keys().all(|id| self.0.copies.contains_key(id)) {
-            return self.respond(asker, Response::Nothing);
+    pub(crate) fn note_for_active(
+        self: &Arc<Self>,
+        commits: BTreeMap<DatabaseId, Commit>,
+        asker: Asker,
+    ) {
+        if !commits.keys().all(|id| self.copies.contains_key(id)) {
+            return self.peers.respond(asker, Response::Nothing);
         }
-        let host = self.clone();
-        self.0.runtime.spawn(async move {
-            let note = |(id, commit): (_, Commit)| host.note_commit(id, commit.into());
+        let notes = self.clone();
+        self.node.runtime.spawn(async move {
+            let note = |(id, commit): (_, Commit)| notes.note_commit(id, commit.into());
             let outcomes = join_all(commits.into_iter().map(note)).await;
             match outcomes.contains(&false) {
-                true => host.respond(asker, Response::Nothing),
-                false => host.respond(asker, Response::Echo),
+                true => notes.peers.respond(asker, Response::Nothing),
+                false => notes.peers.respond(asker, Response::Echo),
             }
         });
     }
 
     /// A coordinator that is known to be down is tried all the same, but not waited for.
     async fn note_commit(&self, database: DatabaseId, commit: NotedCommit) -> bool {
-        let (notes, unix_seconds) = (&self.0.commit_notes, self.now().unix_seconds);
+        let unix_seconds = self.node.now().unix_seconds;
         let mut is_noted = {
-            let mut batch = notes.next.lock();
+            let mut batch = self.next.lock();
             let highest = batch.commits.entry(database).or_default();
             *highest = (*highest).max(NotedCommit {
                 unix_seconds,
@@ -97,13 +117,13 @@ impl Host {
             });
             batch.is_noted.subscribe()
         };
-        notes.is_wanted.notify_one();
-        self.0.coordinator.is_reachable() && is_noted.changed().await.is_ok()
+        self.is_wanted.notify_one();
+        self.node.coordinator.is_reachable() && is_noted.changed().await.is_ok()
     }
 
     pub(crate) fn note_interval(&self) -> Duration {
-        let copies = self.0.copies.values().count() as u32;
-        let crowd = self.nodes().len().div_ceil(MAX_NODES_AT_FULL_RATE) as u32;
+        let copies = self.copies.values().count() as u32;
+        let crowd = self.node.nodes().len().div_ceil(MAX_NODES_AT_FULL_RATE) as u32;
         MIN_NOTE_INTERVAL.max(NOTE_INTERVAL_PER_COPY * copies) * crowd
     }
 }
@@ -118,15 +138,17 @@ impl From<Commit> for NotedCommit {
     }
 }
 
-pub(crate) async fn keep_writing(host: Host) {
-    let (notes, coordinator, mut has_failed) = (&host.0.commit_notes, &host.0.coordinator, false);
+pub(crate) async fn keep_writing(notes: Arc<CommitNotes>) {
+    let (coordinator, mut has_failed) = (&notes.node.coordinator, false);
     loop {
         let (batch, began) = (std::mem::take(&mut *notes.next.lock()), Instant::now());
         if batch.commits.is_empty() {
             notes.is_wanted.notified().await;
             continue;
         }
-        let outcome = coordinator.note_commits(host.me(), &batch.commits).await;
+        let outcome = coordinator
+            .note_commits(notes.node.me(), &batch.commits)
+            .await;
         match &outcome {
             Ok(()) => batch.is_noted.send_replace(()),
             Err(error) => {
@@ -140,7 +162,7 @@ pub(crate) async fn keep_writing(host: Host) {
         has_failed = outcome.is_err();
         drop(batch);
         if coordinator.is_etcd() || has_failed {
-            sleep_until(began + host.note_interval()).await;
+            sleep_until(began + notes.note_interval()).await;
         }
     }
 }

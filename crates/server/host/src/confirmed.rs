@@ -10,8 +10,11 @@ use candor_store::{Epoch, Lsn};
 use futures_util::future::join_all;
 use tokio::time::{sleep, timeout};
 
-use crate::Host;
+use crate::archive::Archiving;
+use crate::copies::Copies;
 use crate::copy::{HostedCopy, Work};
+use crate::node_state::NodeState;
+use crate::peers::Peers;
 use crate::wire::{Question, Response};
 
 /// A node that has just started cannot yet tell a dead peer from one whose link is coming up.
@@ -20,26 +23,48 @@ pub(crate) const LINKS_UP_AFTER_START: Duration = Duration::from_secs(2);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(20);
 
+/// Finds out how far a database is known to have committed.
+pub(crate) struct Confirmations {
+    pub node: Arc<NodeState>,
+    pub peers: Arc<Peers>,
+    pub copies: Arc<Copies>,
+    pub archiving: Arc<Archiving>,
+}
+
 /// What one node has told. Each is `None` if it did not.
 struct Answer {
     in_memory: Option<Lsn>,
     saved: Option<Lsn>,
 }
 
-impl Host {
-    pub(crate) fn gather_confirmed(&self, copy: Arc<HostedCopy>, generation: u64, claimed: Epoch) {
-        let host = self.clone();
-        self.0.runtime.spawn(async move {
+impl NodeState {
+    pub(crate) fn tell_confirmed(&self, database: DatabaseId) -> Response {
+        let route = self.find_route(database);
+        route.map_or(Response::Nothing, |it| {
+            Response::Confirmed(it.read(|it| it.confirmed()))
+        })
+    }
+}
+
+impl Confirmations {
+    pub(crate) fn gather_confirmed(
+        self: &Arc<Self>,
+        copy: Arc<HostedCopy>,
+        generation: u64,
+        claimed: Epoch,
+    ) {
+        let confirmations = self.clone();
+        self.node.runtime.spawn(async move {
             let asks_for_saved = copy.inspect(|it| it.replica().asks_for_saved_commits());
             let saved_before = (asks_for_saved != Ok(false)).then_some(claimed);
-            let ask = |&node: &NodeId| host.confirmed_by(node, copy.id, saved_before);
+            let ask = |&node: &NodeId| confirmations.confirmed_by(node, copy.id, saved_before);
             let archived = async {
                 match copy.inspect(|it| it.replica().may_be_left_behind()) {
-                    Ok(true) => host.archived_end(copy.id).await,
+                    Ok(true) => confirmations.archiving.archived_end(copy.id).await,
                     _ => Lsn::NEVER,
                 }
             };
-            let nodes = host.nodes();
+            let nodes = confirmations.node.nodes();
             let (answers, archived) = tokio::join!(join_all(nodes.iter().map(ask)), archived);
             let silent = nodes
                 .iter()
@@ -52,7 +77,7 @@ impl Host {
                 asked: nodes.to_vec(),
             };
             copy.post(
-                host,
+                confirmations.copies.clone(),
                 Work::Result(generation, Input::Confirmed(claimed, confirmed)),
             );
         });
@@ -78,8 +103,8 @@ impl Host {
 
     async fn ask_for_commit(&self, node: NodeId, question: impl Fn() -> Question) -> Option<Lsn> {
         let asking = async {
-            while self.is_up(node) || self.now().monotonic < LINKS_UP_AFTER_START {
-                if let Response::Confirmed(highest) = self.ask(node, question()).await {
+            while self.peers.is_up(node) || self.node.now().monotonic < LINKS_UP_AFTER_START {
+                if let Response::Confirmed(highest) = self.peers.ask(node, question()).await {
                     return Some(highest);
                 }
                 sleep(ASK_AGAIN_AFTER).await;
@@ -87,12 +112,5 @@ impl Host {
             None
         };
         timeout(ANSWER_TIMEOUT, asking).await.ok()?
-    }
-
-    pub(crate) fn tell_confirmed(&self, database: DatabaseId) -> Response {
-        let route = self.find_route(database);
-        route.map_or(Response::Nothing, |it| {
-            Response::Confirmed(it.read(|it| it.confirmed()))
-        })
     }
 }

@@ -6,14 +6,28 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use candor_disk::DatabaseId;
-use candor_replica::NodeId;
+use candor_mail::{Call, Database, HasGrown, NodeShares, Operation};
+use candor_replica::{Input, NodeId};
+use candor_store::{PageCache, Position};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
-use crate::copy::HostedCopy;
+use crate::copy::{CopyServices, HostedCopy, Work};
+use crate::node_state::NodeState;
+use crate::peers::Peers;
 use crate::per_database::PerDatabase;
+use crate::push::Interest;
+use crate::wire::Question;
 
-#[derive(Default)]
-pub(crate) struct Copies {
+/// Finds the running copies, and hands them their work.
+pub struct Copies {
+    pub(crate) node: Arc<NodeState>,
+    pub(crate) peers: Arc<Peers>,
+    pub(crate) cache: Arc<PageCache>,
+    pub(crate) shares: NodeShares,
+    pub(crate) has_grown: HasGrown,
+    pub(crate) redirect_waits: Notify,
+    pub(crate) services: OnceLock<Box<dyn CopyServices>>,
     slots: PerDatabase<Slot>,
     /// A copy that starts to run has missed the news of these links.
     peers_up: Mutex<BTreeSet<NodeId>>,
@@ -33,28 +47,43 @@ impl Slot {
 }
 
 impl Copies {
-    pub fn get(&self, database: &DatabaseId) -> Option<&Arc<HostedCopy>> {
+    pub(crate) fn new(node: Arc<NodeState>, peers: Arc<Peers>, cache_bytes: usize) -> Self {
+        Self {
+            node,
+            peers,
+            slots: Default::default(),
+            peers_up: Default::default(),
+            last_link_made: Default::default(),
+            cache: PageCache::new(cache_bytes),
+            shares: Default::default(),
+            has_grown: Default::default(),
+            redirect_waits: Default::default(),
+            services: Default::default(),
+        }
+    }
+
+    pub(crate) fn get(&self, database: &DatabaseId) -> Option<&Arc<HostedCopy>> {
         self.slots.get(*database)?.running()
     }
 
-    pub fn contains_key(&self, database: &DatabaseId) -> bool {
+    pub(crate) fn contains_key(&self, database: &DatabaseId) -> bool {
         self.get(database).is_some()
     }
 
-    pub fn values(&self) -> impl Iterator<Item = &Arc<HostedCopy>> {
+    pub(crate) fn values(&self) -> impl Iterator<Item = &Arc<HostedCopy>> {
         self.slots.values().filter_map(Slot::running)
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (&DatabaseId, &Arc<HostedCopy>)> {
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (&DatabaseId, &Arc<HostedCopy>)> {
         self.values().map(|copy| (&copy.id, copy))
     }
 
-    pub fn len(&self) -> usize {
+    pub(crate) fn len(&self) -> usize {
         self.values().count()
     }
 
     /// The database's copy, which does not run yet. Only the first caller gets it.
-    pub fn create(&self, database: DatabaseId) -> Option<Arc<HostedCopy>> {
+    pub(crate) fn create(&self, database: DatabaseId) -> Option<Arc<HostedCopy>> {
         let (slot, mut is_new) = (self.slots.get_or_init(database, Slot::default), false);
         let copy = slot.copy.get_or_init(|| {
             is_new = true;
@@ -63,14 +92,14 @@ impl Copies {
         is_new.then(|| copy.clone())
     }
 
-    pub fn note_reassigned(&self, database: DatabaseId) {
+    pub(crate) fn note_reassigned(&self, database: DatabaseId) {
         if let Some(copy) = (self.slots.get(database)).and_then(|slot| slot.copy.get()) {
             copy.reassigned.notify_one();
         }
     }
 
     /// The copy must be closed.
-    pub fn set_running(&self, copy: &HostedCopy, is_running: bool) {
+    pub(crate) fn set_running(&self, copy: &HostedCopy, is_running: bool) {
         let (peers_up, slot) = (
             self.peers_up.lock(),
             self.slots.get_or_init(copy.id, Slot::default),
@@ -88,7 +117,7 @@ impl Copies {
     }
 
     /// Call it before the running copies are told.
-    pub fn note_link(&self, node: NodeId, is_up: bool) {
+    pub(crate) fn note_link(&self, node: NodeId, is_up: bool) {
         if is_up {
             *self.last_link_made.lock() = Some(Instant::now());
         }
@@ -96,5 +125,59 @@ impl Copies {
             true => self.peers_up.lock().insert(node),
             false => self.peers_up.lock().remove(&node),
         };
+    }
+
+    /// So that the next reads reach the disk.
+    pub fn drop_page_cache(&self) {
+        self.cache.clear();
+    }
+
+    /// Whether a copy here knows of a commit, which takes other nodes with the same layout.
+    pub fn has_commit(&self) -> bool {
+        let has_commit = |it: &Database| it.replica().store().known_commit() > Position::START;
+        (self.values()).any(|copy| copy.inspect(has_commit) == Ok(true))
+    }
+
+    pub fn copy_count(&self) -> usize {
+        self.len()
+    }
+
+    /// Has this node's copy save from memory what its log has lost. Nothing waits for that.
+    pub fn save_truncated_log(self: &Arc<Self>, database: DatabaseId) {
+        self.drive(database, [Work::Input(Input::LogTruncated)]);
+    }
+
+    /// A query goes with the word of this node's copy, if that is a passive one.
+    pub(crate) fn question_for(
+        &self,
+        database: DatabaseId,
+        call: Box<Call>,
+        interest: Option<Interest>,
+    ) -> Question {
+        let witness = match call.request.operation {
+            Operation::Query(_) => self.get(&database).and_then(|copy| copy.witness()),
+            Operation::Change(_) => None,
+        };
+        Question::Call(database, call, interest, witness)
+    }
+
+    pub(crate) fn drive(
+        self: &Arc<Self>,
+        database: DatabaseId,
+        work: impl IntoIterator<Item = Work>,
+    ) {
+        if let Some(copy) = self.get(&database) {
+            copy.drive(self, work);
+        }
+    }
+
+    pub(crate) fn tell_copies(self: &Arc<Self>, input: impl Fn() -> Input) {
+        for copy in self.values() {
+            copy.drive(self, [Work::Input(input())]);
+        }
+    }
+
+    pub(crate) fn services(&self) -> &dyn CopyServices {
+        &**self.services.get().expect("the host has started")
     }
 }

@@ -1,9 +1,12 @@
-//! One copy's state machine behind a lock.
+//! One copy's state machine, and all that goes in and comes out.
 //!
-//! A copy has no thread of its own. Whoever has something for it, be it a session, a link or the
-//! disk, takes the lock, hands that in, and starts whatever comes out. Nothing under the lock waits.
+//! Its everyday work is done by one task, from its [`inbox`]. Rare orders and looks take its lock
+//! directly. Nothing under the lock waits.
 
+mod actions;
 mod askers;
+mod inbox;
+pub(crate) mod timers;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -12,12 +15,14 @@ use std::time::Duration;
 
 use candor_disk::DatabaseId;
 use candor_mail::{Clock, Database, Output, Ticket};
-use candor_replica::{Action, ChoreId, Input, Message, NodeId, Notice, Watched, Witness};
+use candor_replica::{Action, ChoreId, Input, Message, NodeId, Notice, Replica, Watched, Witness};
 use candor_store::{Epoch, StoreError};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
+use crate::CopyReport;
+use crate::copies::Copies;
 use crate::disk::Backlog;
 use crate::level_five::HeldReplies;
 use crate::notice_log::NoticeLog;
@@ -25,7 +30,7 @@ use crate::peers::Asker;
 use crate::push::{Interests, Recipient, Word};
 use crate::volume::Volume;
 use crate::wire::{Frame, Question, Response};
-use crate::{CopyReport, Host};
+use inbox::Inbox;
 
 /// The runtime's timers are no finer.
 const ALARM_SLACK: Duration = Duration::from_millis(1);
@@ -33,8 +38,7 @@ const ALARM_SLACK: Duration = Duration::from_millis(1);
 pub(crate) struct HostedCopy {
     pub id: DatabaseId,
     state: Mutex<State>,
-    /// Results that a task is about to hand in.
-    results: Mutex<Vec<Work>>,
+    inbox: Inbox,
     /// Counts requests to the coordinator. Only the last one's answer is handed in.
     requests: AtomicU64,
     /// The copy wants ticks again, or has failed.
@@ -91,6 +95,23 @@ pub(crate) enum Work {
     Question(Question, Asker),
 }
 
+/// What a copy asks of the parts above it. Each is called under the copy's lock, and must not wait.
+pub(crate) trait CopyServices: Send + Sync {
+    /// For the actions that need more than the disk, the links and the coordinator.
+    fn start(&self, copy: &Arc<HostedCopy>, generation: u64, action: Action);
+
+    fn time_for_records(&self) -> Option<u64>;
+
+    /// The copy has been at work since `began`, and may have committed something.
+    fn after_work(
+        &self,
+        id: DatabaseId,
+        replica: &Replica,
+        held: &mut HeldReplies,
+        began: Duration,
+    );
+}
+
 pub(crate) enum Need {
     Nothing,
     Ticks,
@@ -109,7 +130,7 @@ impl HostedCopy {
         Arc::new(Self {
             id,
             state: Mutex::new(state),
-            results: Mutex::default(),
+            inbox: Inbox::new(),
             requests: AtomicU64::new(0),
             stirred: Notify::new(),
             alarm_set: Notify::new(),
@@ -118,13 +139,18 @@ impl HostedCopy {
         })
     }
 
-    pub fn open(self: &Arc<Self>, host: &Host, mut database: Database, volume: Arc<Volume>) {
+    pub fn open(
+        self: &Arc<Self>,
+        copies: &Arc<Copies>,
+        mut database: Database,
+        volume: Arc<Volume>,
+    ) {
         let mut state = self.state.lock();
         for &node in &state.peers_up {
-            database.handle(host.now(), Input::PeerUp(node));
+            database.handle(copies.node.now(), Input::PeerUp(node));
         }
         if let Some(watched) = state.last_watched {
-            database.handle(host.now(), Input::Watched(watched));
+            database.handle(copies.node.now(), Input::Watched(watched));
         }
         state.generation += 1;
         state.open = Ok(Open {
@@ -141,7 +167,7 @@ impl HostedCopy {
             notices: NoticeLog::default(),
         });
         drop(state);
-        self.drive(host, []);
+        self.drive(copies, []);
     }
 
     pub fn set_peers_up(&self, nodes: BTreeSet<NodeId>) {
@@ -196,13 +222,15 @@ impl HostedCopy {
 
     /// An idle passive waits for its leader for as long as their link is up. So a copy that cannot
     /// speak for itself is announced again and again.
-    pub fn announce_if_absent(&self, host: &Host) {
+    pub fn announce_if_absent(&self, copies: &Arc<Copies>) {
         let state = self.state.lock();
         let open = state.open.as_ref().ok();
         if open.is_none_or(|open| open.database.replica().is_absent()) {
             // Under the lock, so that this cannot overtake what the copy says once it is back.
-            for node in host.hosts(self.id) {
-                host.send(node, Frame::Replica(self.id, Message::Closed));
+            for node in copies.node.hosts(self.id) {
+                copies
+                    .peers
+                    .send(node, Frame::Replica(self.id, Message::Closed));
             }
         }
     }
@@ -230,12 +258,13 @@ impl HostedCopy {
         open.alarm
     }
 
-    /// Work that comes together shares one log write, and one message to each passive.
-    pub fn drive(self: &Arc<Self>, host: &Host, work: impl IntoIterator<Item = Work>) {
+    /// Does what is in the inbox and then `work`, on the calling thread. That must not be a session's,
+    /// whose priority is low.
+    pub fn drive(self: &Arc<Self>, copies: &Arc<Copies>, work: impl IntoIterator<Item = Work>) {
         let mut outgoing = Outgoing::default();
         let mut state = self.state.lock();
-        let now = host.now();
-        for work in work {
+        let now = copies.node.now();
+        for work in self.inbox.take().into_iter().chain(work) {
             if !matches!(work, Work::Answer(_, it, _) if it != self.requests.load(Ordering::Relaxed))
             {
                 state.take(work, now, &mut outgoing);
@@ -243,7 +272,7 @@ impl HostedCopy {
         }
         let generation = state.generation;
         if let Ok(open) = &mut state.open {
-            open.database.set_time(host.time_for_records());
+            open.database.set_time(copies.services().time_for_records());
             while let Some(output) = open.database.poll(now) {
                 let (ticket, response) = match output {
                     Output::Reply(Ticket(ticket), result) => (
@@ -259,12 +288,12 @@ impl HostedCopy {
                         if let Notice::Finding(finding) = notice
                             && finding.damage.proves_a_fault()
                         {
-                            host.0.recorder.finding(finding);
+                            copies.node.recorder.finding(finding);
                         }
                         continue;
                     }
                     Output::Action(action) => {
-                        self.start(host, &open.volume, generation, action);
+                        self.start(copies, &open.volume, generation, action);
                         continue;
                     }
                     Output::Changed(account) => {
@@ -289,35 +318,22 @@ impl HostedCopy {
                 };
                 open.answer(ticket, response, &mut outgoing);
             }
-            open.held
-                .send_once_noted(host, self.id, open.database.replica());
-            host.note_commits(self.id, open.database.replica().store(), now.monotonic);
-            self.notice_changes(host, open);
+            let replica = open.database.replica();
+            copies
+                .services()
+                .after_work(self.id, replica, &mut open.held, now.monotonic);
+            self.notice_changes(copies, open);
         }
         drop(state);
         for (asker, response) in outgoing.responses {
-            host.respond(asker, response);
+            copies.peers.respond(asker, response);
         }
         for (recipient, word) in outgoing.words {
-            host.tell(recipient, word);
+            copies.peers.tell(recipient, word);
         }
     }
 
-    /// Leaves the work to a task, which takes all that has come by then in one go.
-    pub fn post(self: &Arc<Self>, host: Host, work: Work) {
-        let mut results = self.results.lock();
-        results.push(work);
-        if results.len() == 1 {
-            drop(results);
-            let copy = self.clone();
-            host.0.runtime.clone().spawn(async move {
-                let results = std::mem::take(&mut *copy.results.lock());
-                copy.drive(&host, results);
-            });
-        }
-    }
-
-    fn notice_changes(&self, host: &Host, open: &mut Open) {
+    fn notice_changes(&self, copies: &Arc<Copies>, open: &mut Open) {
         if !open.is_ticking && open.database.wants_ticks() {
             open.is_ticking = true;
             self.stirred.notify_one();
@@ -331,14 +347,17 @@ impl HostedCopy {
             self.alarm_set.notify_one();
         }
         if open.database.next_redirect_unix_seconds().is_some() {
-            host.0.redirect_waits.notify_one();
+            copies.redirect_waits.notify_one();
         }
         if open.database.replica().is_far_behind() {
             open.volume.queue.hurry(Backlog::Lag);
         }
         let is_serving = open.database.replica().serving().is_some();
         if is_serving && !open.was_serving {
-            host.route(self.id).update(|it| it.believe(host.me()));
+            copies
+                .node
+                .route(self.id)
+                .update(|it| it.believe(copies.node.me()));
         }
         if !is_serving && open.was_serving {
             open.interests = Interests::default();
@@ -348,55 +367,7 @@ impl HostedCopy {
         // interests, and their sessions would hear of nothing more.
         let epoch = open.database.replica().store().applied().last.epoch;
         if std::mem::replace(&mut open.told_epoch, epoch) != epoch {
-            host.tell_everyone(open.epoch_word(self.id));
-        }
-    }
-
-    fn start(self: &Arc<Self>, host: &Host, volume: &Volume, generation: u64, action: Action) {
-        let handles = || (self.clone(), host.clone());
-        match action {
-            Action::Io(id, request) => {
-                let (copy, to) = handles();
-                volume.queue.submit(request, move |result| {
-                    copy.post(to, Work::Result(generation, Input::Io(id, result)));
-                });
-            }
-            // Under the lock, so that messages leave in the order in which they were made.
-            Action::Send(node, message) => drop(host.send(node, Frame::Replica(self.id, message))),
-            Action::Poll(node, poll) => host.send_poll(node, self.id, poll),
-            Action::Coordinator(request) => {
-                let (copy, to) = handles();
-                let number = self.requests.fetch_add(1, Ordering::Relaxed) + 1;
-                host.0.runtime.spawn(async move {
-                    let input = Input::Coordinator(to.ask_coordinator(copy.id, request).await);
-                    copy.post(to, Work::Answer(generation, number, input));
-                });
-            }
-            Action::Failed(StoreError::Moved) => self.stirred.notify_one(),
-            Action::Failed(error) => {
-                tracing::error!("database {}: this copy has stopped: {error}", self.id);
-                self.stirred.notify_one();
-            }
-            Action::FetchArchived(id, it) => host.fetch_archived(self.clone(), generation, id, it),
-            Action::FetchSetAside(id, it) => host.fetch_set_aside(self.clone(), generation, id, it),
-            Action::AskForConfirmed(epoch) => {
-                host.gather_confirmed(self.clone(), generation, epoch)
-            }
-            Action::AskStandIn(node, request) => host.ask_stand_in(node, self.id, request),
-            Action::Note(writer, commit) => {
-                let (copy, to) = handles();
-                host.0.runtime.spawn(async move {
-                    let is_saved = to.note_through(writer, copy.id, commit).await;
-                    let input = Input::Noted(writer, commit, is_saved);
-                    copy.post(to, Work::Result(generation, input));
-                });
-            }
-            Action::SampleSpace => volume.space_is_due.notify_one(),
-            Action::Incident(incident) => {
-                host.0.recorder.incident(incident);
-                host.report_storm();
-            }
-            Action::Ready(_) | Action::ChoreDone(..) | Action::Notice(_) => {}
+            copies.peers.tell_everyone(open.epoch_word(self.id));
         }
     }
 }

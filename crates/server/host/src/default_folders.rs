@@ -2,11 +2,11 @@
 
 use candor_mail::{Change, DefaultFolder, Operation, Request};
 
-use crate::Host;
+use crate::accounts::Accounts;
 
-impl Host {
+impl Accounts {
     pub fn set_default_folders(&self, folders: Vec<DefaultFolder>) {
-        *self.0.default_folders.lock() = folders;
+        *self.default_folders.lock() = folders;
     }
 
     /// `None` if the request stays as it is. Boxed, since every call's future has room for it.
@@ -14,7 +14,7 @@ impl Host {
         let Operation::Change(Change::CreateAccounts(new)) = &request.operation else {
             return None;
         };
-        let folders = self.0.default_folders.lock().clone();
+        let folders = self.default_folders.lock().clone();
         (!folders.is_empty()).then(|| {
             Box::new(Request {
                 account: request.account.clone(),

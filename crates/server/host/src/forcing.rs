@@ -5,13 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use candor_disk::{DatabaseId, Disk};
-use candor_replica::{Input, Loss, NodeId};
-use candor_store::{Epoch, Lsn, StoreError};
+use candor_replica::{Input, Loss, NodeId, THREE_DISK_LEVEL};
+use candor_store::{Epoch, Lsn, Position, StoreError};
 
-use crate::Host;
+use crate::CopyReport;
 use crate::copy::{HostedCopy, Work};
 use crate::peers::Asker;
 use crate::set_aside::SetAside;
+use crate::set_aside::SetAsideCopies;
+use crate::steering::Steering;
 use crate::volume::Volume;
 use crate::wire::{Question, Response};
 
@@ -20,7 +22,51 @@ const EVIDENCE_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 const ORDER_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_SETTING_ASIDE_AFTER: Duration = Duration::from_secs(5);
 
-impl Host {
+impl Steering {
+    /// Only gives the order. The status shows whether it was carried out.
+    pub async fn force(&self, node: NodeId, database: DatabaseId, loss: &Loss, floor: Epoch) {
+        let order = Question::Force(database, Box::new(loss.clone()), floor);
+        _ = tokio::time::timeout(ORDER_TIMEOUT, self.peers.ask(node, order)).await;
+    }
+
+    /// Where the log that a forcing keeps would end, as that node's waiting copy sees it.
+    pub async fn kept_with_stand_ins(
+        &self,
+        node: NodeId,
+        database: DatabaseId,
+    ) -> Option<Position> {
+        if self.node.level() < THREE_DISK_LEVEL {
+            return None;
+        }
+        let asking = self.peers.ask(node, Question::KeptWithStandIns(database));
+        match tokio::time::timeout(ORDER_TIMEOUT, asking).await {
+            Ok(Response::Confirmed(end)) => Some(end.position),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn tell_kept_with_stand_ins(&self, database: DatabaseId) -> Response {
+        let report = self.copies.get(&database).map(|it| it.report());
+        let Some(CopyReport::Open(status)) = report else {
+            return Response::Nothing;
+        };
+        status.loss.map_or(Response::Nothing, |loss| {
+            let (epoch, position) = (loss.kept_epoch, loss.kept_with_stand_ins);
+            Response::Confirmed(Lsn { epoch, position })
+        })
+    }
+
+    pub(crate) fn obey_force(&self, database: DatabaseId, loss: &Loss, floor: Epoch) {
+        let detail = format!("an operator ordered a forced activation. {loss}");
+        tracing::error!("database {database}: {detail}");
+        self.node.recorder.data_loss(database, "forced", detail);
+        let order = loss.accept(self.node.now().unix_seconds).above(floor);
+        self.copies
+            .drive(database, [Work::Input(Input::Force(order))]);
+    }
+}
+
+impl SetAsideCopies {
     /// Has `node` save what its copy holds from beyond the kept log. Returns where, unless the
     /// copy is empty, or why it could not.
     pub async fn keep_evidence(
@@ -30,7 +76,7 @@ impl Host {
         loss: &Loss,
     ) -> Result<Option<String>, String> {
         let (epoch, position) = (loss.kept_epoch, loss.kept);
-        let asking = self.ask(
+        let asking = self.peers.ask(
             node,
             Question::KeepEvidence(database, Lsn { epoch, position }),
         );
@@ -40,39 +86,25 @@ impl Host {
         }
     }
 
-    /// Only gives the order. The status shows whether it was carried out.
-    pub async fn force(&self, node: NodeId, database: DatabaseId, loss: &Loss, floor: Epoch) {
-        let order = Question::Force(database, Box::new(loss.clone()), floor);
-        _ = tokio::time::timeout(ORDER_TIMEOUT, self.ask(node, order)).await;
-    }
-
-    pub(crate) fn save_evidence(&self, database: DatabaseId, kept: Lsn, asker: Asker) {
-        let host = self.clone();
-        self.0.runtime.spawn(async move {
-            let saving = on_disk(host.0.volumes.of(database), move |folder, disk| {
+    pub(crate) fn save_evidence(self: &Arc<Self>, database: DatabaseId, kept: Lsn, asker: Asker) {
+        let set_aside = self.clone();
+        self.node.runtime.spawn(async move {
+            let saving = on_disk(set_aside.volumes.of(database), move |folder, disk| {
                 folder.keep_evidence(disk, database, kept)
             });
             let saved = saving.await.map(|path| Some(path?.display().to_string()));
-            host.respond(
+            set_aside.peers.respond(
                 asker,
                 Response::Evidence(saved.map_err(|it| it.to_string())),
             );
         });
     }
 
-    pub(crate) fn obey_force(&self, database: DatabaseId, loss: &Loss, floor: Epoch) {
-        let detail = format!("an operator ordered a forced activation. {loss}");
-        tracing::error!("database {database}: {detail}");
-        self.0.recorder.data_loss(database, "forced", detail);
-        let order = loss.accept(self.now().unix_seconds).above(floor);
-        self.drive(database, [Work::Input(Input::Force(order))]);
-    }
-
     /// The copy must be closed. It stays so until its files are out of the way.
     pub(crate) async fn set_aside(&self, copy: &HostedCopy, why: &StoreError) {
         let database = copy.id;
         loop {
-            let volume = self.0.volumes.of(database);
+            let volume = self.volumes.of(database);
             let pacer = volume.pacer.clone();
             match on_disk(volume, move |folder, disk| {
                 pacer.withdraw(database);
@@ -90,7 +122,7 @@ impl Host {
                             "database {database}: {detail}, and a new copy is seeded"
                         ),
                     }
-                    return self.0.recorder.data_loss(database, "diverged", detail);
+                    return self.node.recorder.data_loss(database, "diverged", detail);
                 }
                 Err(error) => {
                     let problem = format!("{why}. It cannot be set aside: {error}");

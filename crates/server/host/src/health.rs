@@ -1,15 +1,18 @@
 //! Gives [`Health`] this node's clock and links, and tells the copies who is suspected.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use candor_disk::DatabaseId;
 use candor_replica::{Evidence, HealthActions, HealthMessage, Input, NodeId, Suspicion};
 use candor_router::Route;
 
-use crate::Host;
+use crate::copies::Copies;
 use crate::copy::Work;
+use crate::node_state::NodeState;
 use crate::peers::detours::Order;
+use crate::steering::Steering;
 use crate::wire::Frame;
 
 /// A node that its partners find slow.
@@ -21,14 +24,17 @@ pub struct Suspect {
     pub well_for: Duration,
 }
 
-pub(crate) async fn watch(host: Host) {
+pub(crate) async fn watch(copies: Arc<Copies>) {
     let mut logged = BTreeMap::new();
     loop {
-        let now = host.now().monotonic;
-        let (actions, wait) = host.0.health.tick(now, |node| host.0.links.packets(node));
-        host.act_on_health(actions);
-        log_changes(&mut logged, host.0.health.suspects());
-        tokio::time::sleep((now + wait).saturating_sub(host.now().monotonic)).await;
+        let now = copies.node.now().monotonic;
+        let (actions, wait) = copies
+            .node
+            .health
+            .tick(now, |node| copies.peers.links.packets(node));
+        copies.act_on_health(actions);
+        log_changes(&mut logged, copies.node.health.suspects());
+        tokio::time::sleep((now + wait).saturating_sub(copies.node.now().monotonic)).await;
     }
 }
 
@@ -42,7 +48,7 @@ fn log_changes(logged: &mut BTreeMap<NodeId, Suspicion>, suspects: BTreeMap<Node
     *logged = suspects;
 }
 
-impl Host {
+impl NodeState {
     /// Every node hears every vote, so all name the same suspects within moments.
     pub fn suspects(&self) -> BTreeMap<NodeId, Suspect> {
         let now = self.now().monotonic;
@@ -51,48 +57,67 @@ impl Host {
             voters: suspicion.voters,
             well_for: now.saturating_sub(suspicion.seen_at),
         };
-        let suspects = self.0.health.suspects().into_iter();
+        let suspects = self.health.suspects().into_iter();
         suspects.map(|(node, it)| (node, describe(it))).collect()
     }
 
     pub fn is_suspect(&self, node: NodeId) -> bool {
-        self.0.health.is_suspect(node)
+        self.health.is_suspect(node)
+    }
+
+    /// Whether both are known to have a site, and not the same.
+    pub fn are_apart(&self, one: NodeId, other: NodeId) -> bool {
+        self.health.are_apart(one, other)
+    }
+
+    /// The nodes of a site that is far from the others.
+    pub fn far_nodes(&self) -> Arc<BTreeSet<NodeId>> {
+        self.health.far_nodes()
     }
 
     /// How often this node has become a suspect since it started.
     pub fn times_suspected(&self) -> u64 {
-        self.0.health.times_suspected()
+        self.health.times_suspected()
+    }
+}
+
+impl Copies {
+    pub(crate) fn hear_of_health(self: &Arc<Self>, from: NodeId, message: HealthMessage) {
+        self.act_on_health(
+            self.node
+                .health
+                .receive(self.node.now().monotonic, from, message),
+        );
     }
 
-    /// Only asks. [`Self::assignment`] shows whether it happened. The database moves there once
-    /// that copy has been well for a while.
-    pub fn prefer(&self, database: DatabaseId, node: NodeId) {
-        let route = self.find_route(database);
-        match route.map(|route| route.read(Route::active)) {
-            Some(active) if active == self.me() => {
-                self.drive(database, [Work::Input(Input::Prefer(node))]);
-            }
-            Some(active) => self.send_order(active, database, Order::Prefer(node)),
-            None => {}
-        }
+    pub(crate) fn report_storm(self: &Arc<Self>) {
+        self.act_on_health(self.node.health.report_storm());
     }
 
-    pub(crate) fn hear_of_health(&self, from: NodeId, message: HealthMessage) {
-        self.act_on_health(self.0.health.receive(self.now().monotonic, from, message));
-    }
-
-    pub(crate) fn report_storm(&self) {
-        self.act_on_health(self.0.health.report_storm());
-    }
-
-    fn act_on_health(&self, actions: HealthActions) {
+    fn act_on_health(self: &Arc<Self>, actions: HealthActions) {
         for (node, message) in actions.messages {
-            self.send(node, Frame::Health(message));
+            self.peers.send(node, Frame::Health(message));
         }
         if actions.has_changed {
             // On a task of its own, since a busy copy must hold up neither a link nor the next tick.
-            let host = self.clone();
-            (self.0.runtime).spawn(async move { host.tell_copies(|| Input::HealthChanged) });
+            let copies = self.clone();
+            (self.node.runtime).spawn(async move { copies.tell_copies(|| Input::HealthChanged) });
+        }
+    }
+}
+
+impl Steering {
+    /// Only asks. [`Self::assignment`] shows whether it happened. The database moves there once
+    /// that copy has been well for a while.
+    pub fn prefer(&self, database: DatabaseId, node: NodeId) {
+        let route = self.node.find_route(database);
+        match route.map(|route| route.read(Route::active)) {
+            Some(active) if active == self.node.me() => {
+                self.copies
+                    .drive(database, [Work::Input(Input::Prefer(node))]);
+            }
+            Some(active) => self.peers.send_order(active, database, Order::Prefer(node)),
+            None => {}
         }
     }
 }

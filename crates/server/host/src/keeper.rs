@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use candor_replica::NodeId;
 
-use crate::Host;
+use crate::peers::Peers;
 use crate::wire::{Question, Response};
 
 const SUSPICION_POLL: Duration = Duration::from_millis(20);
@@ -12,17 +12,17 @@ const SUSPICION_POLL: Duration = Duration::from_millis(20);
 /// Responds to a peer's message. It is called on the link's task, and must not wait.
 pub type Keeper = Box<dyn Fn(&[u8]) -> Option<Vec<u8>> + Send + Sync>;
 
-impl Host {
+impl Peers {
     /// # Panics
     /// If called twice.
     pub fn serve_as_keeper(&self, keeper: Keeper) {
-        assert!(self.0.keeper.set(keeper).is_ok(), "a node has one keeper");
+        assert!(self.keeper.set(keeper).is_ok(), "a node has one keeper");
     }
 
     /// It gives up on a node that becomes a suspect. Otherwise the caller bounds the wait.
     pub async fn ask_keeper(&self, node: NodeId, message: Vec<u8>) -> Option<Vec<u8>> {
         let suspicion = async {
-            while !self.is_suspect(node) {
+            while !self.node.is_suspect(node) {
                 tokio::time::sleep(SUSPICION_POLL).await;
             }
         };
@@ -37,7 +37,7 @@ impl Host {
     }
 
     pub(crate) fn keeper_response(&self, message: &[u8]) -> Response {
-        let reply = self.0.keeper.get().and_then(|keeper| keeper(message));
+        let reply = self.keeper.get().and_then(|keeper| keeper(message));
         reply.map_or(Response::Nothing, Response::Keeper)
     }
 }

@@ -10,7 +10,8 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::Host;
+use crate::node_state::NodeState;
+use crate::peers::Peers;
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const FOUNDING_RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -35,18 +36,18 @@ impl KnownLevel {
     }
 }
 
-impl Host {
+impl NodeState {
     /// Every member reads this level. Zero while a new node has not heard of any.
     pub fn level(&self) -> u64 {
-        self.0.level.value.load(Ordering::Relaxed)
+        self.level.value.load(Ordering::Relaxed)
     }
 
     pub(crate) fn has_seen_level_below(&self, level: u64) -> bool {
-        (1..level).contains(&self.0.level.first.load(Ordering::Relaxed))
+        (1..level).contains(&self.level.first.load(Ordering::Relaxed))
     }
 
     pub fn level_rises(&self) -> watch::Receiver<()> {
-        self.0.level.rises.subscribe()
+        self.level.rises.subscribe()
     }
 
     /// False until this node has heard of a level at which mail is served.
@@ -64,39 +65,42 @@ impl Host {
 
     /// Ends the node's process, for that reason.
     pub fn give_up(&self, reason: String) {
-        self.0.fatal.send_replace(Some(reason));
+        self.fatal.send_replace(Some(reason));
     }
 }
 
 /// For a node that does not reach the coordinator. It asks one node after the other, while the level can still rise.
-async fn hear_from_peers(host: Host) {
+async fn hear_from_peers(peers: Arc<Peers>) {
     let build = Build::this().level;
-    for turn in (host.me().0 as usize..).take_while(|_| host.level() < build) {
+    for turn in (peers.node.me().0 as usize..).take_while(|_| peers.node.level() < build) {
         sleep(ASK_A_PEER_EVERY).await;
-        let mut peers = host.nodes().to_vec();
-        peers.retain(|&it| it != host.me() && host.is_up(it));
-        // A folder with a level no longer counts as new, so no removed node alone may give it one.
-        if host.knows_members()
-            && let Some(place) = turn.checked_rem(peers.len())
-            && let Some(report) = host.report(peers[place]).await
+        let mut others = peers.node.nodes().to_vec();
+        others.retain(|&it| it != peers.node.me() && peers.is_up(it));
+        if peers.node.knows_members()
+            && let Some(place) = turn.checked_rem(others.len())
+            && let Some(report) = peers.report(others[place]).await
             && report.level <= build
         {
-            host.0.level.learn(report.level);
+            peers.node.level.learn(report.level);
         }
     }
 }
 
 /// Ends the node if the cluster has left its build behind.
-pub(crate) async fn keep(host: Host) {
-    let (coordinator, me, build) = (&host.0.coordinator, host.me(), Build::this().level);
+pub(crate) async fn keep(peers: Arc<Peers>) {
+    let (coordinator, me, build) = (
+        &peers.node.coordinator,
+        peers.node.me(),
+        Build::this().level,
+    );
     let (mut seen, mut fresh_starts) = (coordinator.seen_orders(), coordinator.fresh_starts());
     let mut first_level = 0;
-    tokio::spawn(hear_from_peers(host.clone()));
-    host.0.roster.await_admission().await;
+    tokio::spawn(hear_from_peers(peers.clone()));
+    peers.node.roster.await_admission().await;
     loop {
         let mut reported = Ok(());
         let report = |orders: &mut Orders| {
-            let known = match host.level().max(orders.levels.cluster) {
+            let known = match peers.node.level().max(orders.levels.cluster) {
                 0 => first_level,
                 known => known,
             };
@@ -108,32 +112,33 @@ pub(crate) async fn keep(host: Host) {
             continue;
         };
         if let Err(too_old) = reported {
-            return host.give_up(too_old.to_string());
+            return peers.node.give_up(too_old.to_string());
         }
-        host.0.level.learn(orders.levels.cluster);
+        peers.node.level.learn(orders.levels.cluster);
         tokio::select! {
             _ = seen.changed() => {}
             _ = fresh_starts.changed() => {}
-            level = await_first_level(&host), if host.level() == 0 => first_level = level,
+            level = await_first_level(&peers), if peers.node.level() == 0 => first_level = level,
         }
     }
 }
 
 /// A cluster is new if most of its nodes are up, and none of those knows a level. It starts at that
 /// of its oldest build. Only the first of them asks, and the others hear from the coordinator.
-async fn await_first_level(host: &Host) -> u64 {
+async fn await_first_level(peers: &Arc<Peers>) -> u64 {
     loop {
         sleep(FOUNDING_RETRY_PAUSE).await;
-        let nodes = host.nodes();
-        let up = Vec::from_iter(nodes.iter().copied().filter(|&node| host.is_up(node)));
-        if 2 * up.len() <= nodes.len() || up[0] != host.me() {
+        let nodes = peers.node.nodes();
+        let up = Vec::from_iter(nodes.iter().copied().filter(|&node| peers.is_up(node)));
+        if 2 * up.len() <= nodes.len() || up[0] != peers.node.me() {
             continue;
         }
         let asking = JoinSet::from_iter(up.into_iter().map(|node| {
-            let host = host.clone();
+            let peers = peers.clone();
             async move {
                 Some(
-                    host.report(node)
+                    peers
+                        .report(node)
                         .await
                         .filter(|it| it.level == 0)?
                         .build

@@ -9,7 +9,8 @@ use candor_replica::NodeId;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use crate::Host;
+use crate::node_state::NodeState;
+use crate::peers::Peers;
 use crate::wire::{Question, Response};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -24,67 +25,111 @@ pub(crate) struct KnownNodes {
 
 /// While the coordinator cannot tell of removals, the peers are asked in turn. Their word ends
 /// links, but is not saved: it lasts as long as this process.
-pub(crate) async fn ask_about_removals(host: Host) {
-    confirm_members(&host).await;
+pub(crate) async fn ask_about_removals(peers: Arc<Peers>) {
+    confirm_members(&peers).await;
     for turn in 0.. {
         candor_cluster::sleep_aligned(ASK_EVERY).await;
-        if host.0.coordinator.is_reachable() {
+        if peers.node.coordinator.is_reachable() {
             continue;
         }
-        let mut peers = host.nodes().to_vec();
-        peers.retain(|&node| node != host.me() && host.is_up(node));
-        if let Some(at) = usize::checked_rem(turn, peers.len()) {
-            host.learn_removals_from(peers[at]).await;
+        let mut others = peers.node.other_nodes();
+        others.retain(|&node| peers.is_up(node));
+        if let Some(at) = usize::checked_rem(turn, others.len()) {
+            peers.learn_removals_from(others[at]).await;
         }
     }
 }
 
 /// A node that starts may have missed a removal. This ends once the coordinator has admitted it, or
-/// a majority has told it of theirs. A node with a new data folder has forgotten every removal, so it
-/// needs a majority of the others.
-async fn confirm_members(host: &Host) {
-    let is_folder_new = host.level() == 0;
-    let mut answered = BTreeSet::from([host.me()]);
-    while !host.knows_members() {
+/// most of the other nodes have told it of theirs. Those may all be removed ones, and its disk may be old.
+/// So it must also know of each removal that it has known since its host booted.
+async fn confirm_members(peers: &Arc<Peers>) {
+    let mut answered = BTreeSet::new();
+    while !peers.node.knows_members() {
         sleep(CONFIRM_EVERY).await;
-        let mut peers = host.nodes().to_vec();
-        peers.retain(|node| !answered.contains(node) && host.0.links.is_verified(*node));
-        for node in peers {
-            if host.learn_removals_from(node).await {
+        for node in peers.node.other_nodes() {
+            if !answered.contains(&node)
+                && peers.links.is_verified(node)
+                && peers.learn_removals_from(node).await
+            {
                 answered.insert(node);
             }
         }
-        let mut nodes = host.nodes().to_vec();
-        nodes.retain(|&it| !(is_folder_new && it == host.me()));
+        let nodes = peers.node.other_nodes();
         let has_majority =
             2 * nodes.iter().filter(|it| answered.contains(it)).count() > nodes.len();
-        host.0
-            .has_heard_members
-            .store(has_majority, Ordering::Relaxed);
+        let node = &peers.node;
+        let has_heard =
+            has_majority && (node.removals_since_boot).are_among(&node.roster.removed());
+        node.has_heard_members.store(has_heard, Ordering::Relaxed);
     }
 }
 
-impl Host {
+impl NodeState {
     /// Until then, it takes no other node's token, and exchanges no mail with any.
     pub fn knows_members(&self) -> bool {
-        self.0.roster.is_admitted() || self.0.has_heard_members.load(Ordering::Relaxed)
+        self.roster.is_admitted() || self.has_heard_members.load(Ordering::Relaxed)
     }
 
-    /// Returns whether it answered.
-    async fn learn_removals_from(&self, node: NodeId) -> bool {
-        let Some(known) = self.nodes_known_to(node).await else {
-            return false;
-        };
-        let others = known.removed.into_iter().filter(|&it| it != self.me());
-        others.for_each(|node| self.remove_node(node));
-        true
+    fn other_nodes(&self) -> Vec<NodeId> {
+        let mut others = self.nodes().to_vec();
+        others.retain(|&it| it != self.me());
+        others
     }
 
     pub(crate) fn known_nodes(&self) -> KnownNodes {
         KnownNodes {
             present: self.nodes().to_vec(),
-            removed: self.0.roster.removed(),
+            removed: self.roster.removed(),
         }
+    }
+
+    /// All of the cluster's, in the order of their ids.
+    pub fn nodes(&self) -> Arc<[NodeId]> {
+        self.nodes.read().clone()
+    }
+
+    /// Ends its link, and refuses it another, for good.
+    pub fn remove_node(&self, node: NodeId) {
+        self.roster.note_removal(node);
+        self.members_changed.notify_one();
+        if node != self.me() && self.nodes().contains(&node) {
+            self.change_nodes(|nodes| nodes.retain(|&it| it != node));
+        }
+    }
+
+    /// Before this node says that it has saved them. `has_coordinators` if none of the coordinator's is missing.
+    pub fn remember_removals(&self, removed: &BTreeSet<NodeId>, has_coordinators: bool) {
+        self.removals_since_boot.add(removed, has_coordinators);
+    }
+
+    /// How many removals this node has heard of.
+    pub fn removals(&self) -> usize {
+        self.roster.removed().len()
+    }
+
+    fn change_nodes(&self, change: impl FnOnce(&mut Vec<NodeId>)) {
+        let mut shared = self.nodes.write();
+        let mut nodes = shared.to_vec();
+        change(&mut nodes);
+        nodes.sort();
+        nodes.dedup();
+        *shared = nodes.into();
+        drop(shared);
+        self.members_changed.notify_one();
+        (self.health).start(self.me(), &self.nodes(), self.now().monotonic);
+    }
+}
+
+impl Peers {
+    /// Returns whether it answered.
+    async fn learn_removals_from(&self, node: NodeId) -> bool {
+        let Some(known) = self.nodes_known_to(node).await else {
+            return false;
+        };
+        let removed = known.removed.into_iter().filter(|&it| it != self.node.me());
+        removed.for_each(|node| self.node.remove_node(node));
+        true
     }
 
     async fn nodes_known_to(&self, node: NodeId) -> Option<KnownNodes> {
@@ -100,44 +145,13 @@ impl Host {
         known.present.into_iter().chain(known.removed).max()
     }
 
-    /// All of the cluster's, in the order of their ids.
-    pub fn nodes(&self) -> Arc<[NodeId]> {
-        self.0.nodes.read().clone()
-    }
-
     /// Does nothing for a node that is known already, or has been removed.
     pub fn add_node(&self, node: NodeId, peer_address: &str) {
-        if self.nodes().contains(&node) || self.0.roster.is_removed(node) {
+        if self.node.nodes().contains(&node) || self.node.roster.is_removed(node) {
             return;
         }
-        self.0.questions.add_node(node);
-        self.change_nodes(|nodes| nodes.push(node));
-        (self.0.links).add_peer(node, peer_address.to_owned(), Arc::new(self.clone()));
-    }
-
-    /// Ends its link, and refuses it another, for good.
-    pub fn remove_node(&self, node: NodeId) {
-        self.0.roster.note_removal(node);
-        self.0.memory.changed.notify_one();
-        if node != self.me() && self.nodes().contains(&node) {
-            self.change_nodes(|nodes| nodes.retain(|&it| it != node));
-        }
-    }
-
-    /// How many removals this node has heard of.
-    pub fn removals(&self) -> usize {
-        self.0.roster.removed().len()
-    }
-
-    fn change_nodes(&self, change: impl FnOnce(&mut Vec<NodeId>)) {
-        let mut shared = self.0.nodes.write();
-        let mut nodes = shared.to_vec();
-        change(&mut nodes);
-        nodes.sort();
-        nodes.dedup();
-        *shared = nodes.into();
-        drop(shared);
-        self.0.memory.changed.notify_one();
-        (self.0.health).start(self.me(), &self.nodes(), self.now().monotonic);
+        self.questions.add_node(node);
+        self.node.change_nodes(|nodes| nodes.push(node));
+        (self.links).add_peer(node, peer_address.to_owned(), self.dispatcher().clone());
     }
 }

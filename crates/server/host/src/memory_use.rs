@@ -2,16 +2,16 @@
 
 use candor_store::PageCache;
 
-use crate::Host;
+use crate::copies::Copies;
 
-impl Host {
+impl Copies {
     pub fn page_cache(&self) -> &PageCache {
-        &self.0.cache
+        &self.cache
     }
 
     /// Takes each copy's lock in turn.
     pub fn flush_map_bytes(&self) -> usize {
-        (self.0.copies.values())
+        (self.values())
             .flat_map(|copy| copy.inspect(|it| it.replica().store().map_memory_bytes()))
             .sum()
     }

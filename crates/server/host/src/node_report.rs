@@ -1,6 +1,7 @@
 //! What a node says of itself when another asks.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use candor_disk::{DatabaseId, ReadPath};
 use candor_mail::{Database, QuarantineReport};
@@ -8,13 +9,27 @@ use candor_replica::{CopyStatus, SpaceReport};
 use candor_store::StoreError;
 use serde::{Deserialize, Serialize};
 
+use crate::DiskReport;
+use crate::copies::Copies;
 use crate::copy::HostedCopy;
-use crate::{DiskReport, Host};
+use crate::node_state::NodeState;
+use crate::volume::Disks;
+use crate::volume::Volumes;
+use crate::vouching::Votes;
+
+/// Makes this node's [`NodeReport`].
+pub(crate) struct Reports {
+    pub node: Arc<NodeState>,
+    pub copies: Arc<Copies>,
+    pub volumes: Arc<Volumes>,
+    pub votes: Arc<Votes>,
+    pub disks: Arc<Disks>,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeReport {
     pub build: candor_cluster::Build,
-    /// See [`Host::level`].
+    /// See [`NodeState::level`](crate::NodeState::level).
     pub level: u64,
     pub copies: BTreeMap<DatabaseId, CopyReport>,
     /// Of the databases that are active here, and have lost pages.
@@ -28,7 +43,7 @@ pub struct NodeReport {
     pub no_vote: Option<String>,
     /// Empty if the data folder is its only disk.
     pub disks: Vec<DiskReport>,
-    /// See [`Host::unsettled_databases`].
+    /// See [`Copies::unsettled_databases`](crate::Copies::unsettled_databases).
     pub unsettled: Vec<DatabaseId>,
 }
 
@@ -39,18 +54,27 @@ pub enum CopyReport {
     Closed(String),
 }
 
-impl Host {
+impl Copies {
     /// Those in which work on a mailbox has failed within `time`, though no disk was at fault.
     pub fn databases_broken_within(&self, time: std::time::Duration) -> Vec<DatabaseId> {
-        let now = self.now().monotonic;
-        let copies = self.0.copies.values();
+        let now = self.node.now().monotonic;
+        let copies = self.values();
         let broken = copies.filter(|it| it.last_broken.lock().is_some_and(|at| now < at + time));
         broken.map(|it| it.id).collect()
     }
 
+    /// See [`Database::accounts_to_pack`].
+    pub fn accounts_to_pack(&self) -> BTreeMap<DatabaseId, u64> {
+        (self.iter())
+            .filter_map(|(&id, copy)| Some((id, copy.inspect(Database::accounts_to_pack).ok()?)))
+            .collect()
+    }
+}
+
+impl Disks {
     /// Those that were caught again and again, last within a day, even if they have been forgiven since.
     pub fn disks_that_kept_lying(&self) -> Vec<crate::DiskNumber> {
-        let (mut all, now) = (self.0.volumes.all(), self.now().monotonic);
+        let (mut all, now) = (self.volumes.all(), self.node.now().monotonic);
         all.retain(|it| {
             it.pacer
                 .lies(now)
@@ -58,20 +82,15 @@ impl Host {
         });
         all.iter().map(|it| it.number).collect()
     }
+}
 
-    /// See [`Database::accounts_to_pack`].
-    pub fn accounts_to_pack(&self) -> BTreeMap<DatabaseId, u64> {
-        (self.0.copies.iter())
-            .filter_map(|(&id, copy)| Some((id, copy.inspect(Database::accounts_to_pack).ok()?)))
-            .collect()
-    }
-
+impl Reports {
     /// A copy stops in the same way whether it leaves the node or only its disk.
     fn report_of(&self, copy: &HostedCopy) -> CopyReport {
         match copy.report() {
             CopyReport::Closed(why)
                 if why == StoreError::Moved.to_string()
-                    && self.hosts(copy.id).contains(&self.me()) =>
+                    && self.node.hosts(copy.id).contains(&self.node.me()) =>
             {
                 CopyReport::Closed("it is letting go of its disk".into())
             }
@@ -81,26 +100,25 @@ impl Host {
 
     pub(crate) fn own_report(&self) -> NodeReport {
         let copies = self
-            .0
             .copies
             .iter()
             .map(|(&id, copy)| (id, self.report_of(copy)));
-        let quarantines = self.0.copies.iter().filter_map(|(&id, copy)| {
+        let quarantines = self.copies.iter().filter_map(|(&id, copy)| {
             let report = copy.inspect(Database::quarantine).ok()?;
             (report.page_count > 0).then_some((id, report))
         });
-        let disks = self.disk_reports();
+        let disks = self.disks.disk_reports();
         NodeReport {
             build: candor_cluster::Build::this().clone(),
-            level: self.level(),
+            level: self.node.level(),
             quarantines: quarantines.collect(),
             copies: copies.collect(),
-            set_aside: self.0.volumes.set_aside_entries(),
-            read_path: self.0.volumes.read_path(),
-            space: self.space_for_copies(&disks),
-            no_vote: self.why_no_vote(),
+            set_aside: self.volumes.set_aside_entries(),
+            read_path: self.volumes.read_path(),
+            space: self.disks.space_for_copies(&disks),
+            no_vote: self.votes.why_no_vote(),
             disks,
-            unsettled: self.unsettled_databases(),
+            unsettled: self.copies.unsettled_databases(),
         }
     }
 }

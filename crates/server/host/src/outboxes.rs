@@ -5,11 +5,11 @@ use std::time::Duration;
 use candor_disk::DatabaseId;
 use candor_mail::Database;
 
-use crate::Host;
+use crate::copies::Copies;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
-impl Host {
+impl Copies {
     /// Waits until two clocks agree that some are due, and gives their databases. While no redirect
     /// waits, this sleeps.
     pub async fn await_due_redirects(&self) -> Vec<DatabaseId> {
@@ -19,16 +19,16 @@ impl Host {
             if !std::mem::take(&mut was_woken) {
                 candor_cluster::sleep_aligned(LOOK_EVERY).await;
             }
-            let waiting = Vec::from_iter(self.0.copies.iter().filter_map(|(&id, copy)| {
+            let waiting = Vec::from_iter(self.iter().filter_map(|(&id, copy)| {
                 Some((
                     id,
                     copy.inspect(Database::next_redirect_unix_seconds).ok()??,
                 ))
             }));
             if waiting.is_empty() {
-                self.0.redirect_waits.notified().await;
+                self.redirect_waits.notified().await;
                 was_woken = true;
-            } else if let Some(now) = self.agreed_unix_seconds() {
+            } else if let Some(now) = self.node.agreed_unix_seconds() {
                 let due = Vec::from_iter(waiting.iter().filter(|it| it.1 <= now).map(|it| it.0));
                 if !due.is_empty() {
                     return due;

@@ -16,12 +16,10 @@ use std::time::{Duration, Instant};
 
 use candor_disk::DatabaseId;
 use candor_process::small_file;
-use candor_replica::Placement;
+use candor_replica::{DataFolderId, Placement, SpareProof};
 use candor_store::ReadErrorTimer;
 use parking_lot::Mutex;
 use twox_hash::XxHash3_64;
-
-use crate::volume::SpareProof;
 
 const MAX_FILE_BYTES: u64 = 4 << 10;
 
@@ -142,9 +140,9 @@ impl CopyFolders {
         self.disk.join(name(database)).try_exists()
     }
 
-    /// The copy must be closed. A crash leaves it whole or absent.
-    pub fn remove_copy(&self, proof: SpareProof) -> io::Result<()> {
-        let database = proof.database();
+    /// The copy must be closed. A crash leaves it whole or absent. `folder` is what lies here now.
+    pub fn remove_copy(&self, proof: SpareProof, folder: DataFolderId) -> io::Result<()> {
+        let database = proof.database_in(folder).map_err(io::Error::other)?;
         self.finish_removal(database)?;
         if self.has_copy(database)? {
             fs::rename(self.disk.join(name(database)), self.removed(database))?;

@@ -1,35 +1,60 @@
 //! Drives `candor_router`, which has the rules for sending calls, with this node's links and clock.
 
+mod probing;
 mod witnessed;
 
 use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use candor_cluster::requester::{Effect, is_still_wanted};
 use candor_disk::DatabaseId;
-use candor_mail::{Call, CallId, Change, Operation, Refusal, Reply, Request};
-use candor_router::{Event, Links, PendingCall, Route, Step, Way};
+use candor_mail::{
+    Address, Answer, Call, CallId, Change, Operation, Query, Refusal, Reply, Request,
+};
+use candor_router::{Client, Event, Links, PROBE_AFTER, PendingCall, Route, Step, Way};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::Host;
+use crate::admission::SharedAdmission;
+use crate::copies::Copies;
+use crate::node_state::NodeState;
+use crate::peers::Peers;
 use crate::push::Lookouts;
+use crate::slots::SlotHints;
 use crate::wire::Question;
 
 /// So much of the time that a client takes to show that it waits does not count against its call.
 const MAX_PROBING: Duration = Duration::from_secs(60);
 
+/// Admits calls, and carries each to its database's active copy.
+pub struct Calls {
+    pub(crate) this: Weak<Self>,
+    pub(crate) node: Arc<NodeState>,
+    pub(crate) peers: Arc<Peers>,
+    pub(crate) copies: Arc<Copies>,
+    pub(crate) admission: Arc<SharedAdmission>,
+    pub(crate) slots: SlotHints,
+}
+
 /// The client on whose behalf a call is made.
 pub trait Caller: Send {
+    /// Whether its calls are among [`Calls::made`].
+    const IS_COUNTED: bool = true;
+
     /// No sign of life counts that is older than `awake`.
     fn still_waits(&mut self, awake: Duration) -> impl Future<Output = bool> + Send;
 
     /// Asked whenever the call has waited for a while behind another's long change.
     fn is_patient(&self) -> bool {
         true
+    }
+
+    /// `None` waits even for a database that is known to be out.
+    fn client(&self) -> Option<Client> {
+        None
     }
 }
 
@@ -63,7 +88,7 @@ async fn is_wanted(request: &Request) -> bool {
 /// One database's [`Route`], shared by all of the node's sessions.
 pub(crate) struct SharedRoute {
     route: Mutex<Route>,
-    /// Tells the pending calls that the route names another active.
+    /// Tells the pending calls that the route names another active, or a later epoch.
     active_changed: watch::Sender<()>,
     calls: AtomicU64,
     pub lookouts: Arc<Lookouts>,
@@ -105,7 +130,7 @@ impl SharedRoute {
         let result = update(&mut route);
         let (is_new_active, is_new_epoch) = (route.active() != active, route.epoch() != epoch);
         drop(route);
-        if is_new_active {
+        if is_new_active || is_new_epoch {
             self.active_changed.send_replace(());
         }
         if is_new_epoch {
@@ -119,21 +144,79 @@ impl SharedRoute {
     }
 }
 
-impl Host {
-    /// The machine may have been frozen until so long ago, whatever its clocks say.
-    pub fn surely_awake(&self) -> Duration {
-        self.0.copies.surely_awake()
+impl Peers {
+    pub(crate) fn with_links<T>(&self, work: impl FnOnce(Links) -> T) -> T {
+        work(Links {
+            nodes: &self.node.nodes(),
+            is_up: &|node| self.is_up(node),
+            is_suspect: &|node| self.node.is_suspect(node),
+        })
+    }
+}
+
+impl Calls {
+    /// The calls that this node has made for its clients and its operator since it started.
+    pub fn made(&self) -> u64 {
+        self.node.routes.values().map(SharedRoute::calls).sum()
     }
 
-    pub(crate) async fn drive_call(
+    /// The database's next few accounts. None means the end.
+    pub async fn accounts(
+        &self,
+        database: DatabaseId,
+        after: Option<Address>,
+    ) -> Result<Vec<Address>, Refusal> {
+        let query = Operation::Query(Query::Accounts { after });
+        match self.ask_database(database, query).await? {
+            Answer::Accounts(accounts) => Ok(accounts),
+            _ => Err(Refusal::Unavailable),
+        }
+    }
+
+    /// For what concerns no one account.
+    pub async fn ask_database(
+        &self,
+        database: DatabaseId,
+        operation: Operation,
+    ) -> Result<Answer, Refusal> {
+        let request = Request {
+            account: Address::anyone(),
+            incarnation: None,
+            operation,
+            watch: None,
+        };
+        self.ask_only(database, request).await
+    }
+
+    /// Whether or not the account is in that database.
+    pub async fn ask_only(
+        &self,
+        database: DatabaseId,
+        request: Request,
+    ) -> Result<Answer, Refusal> {
+        if database.0 >= self.node.layout().database_count() {
+            return Err(Refusal::Invalid(format!("there is no database {database}")));
+        }
+        Ok(self
+            .drive_call(database, &request, false, &mut AlwaysWaiting)
+            .await?
+            .answer)
+    }
+
+    pub(crate) async fn drive_call<C: Caller>(
         &self,
         database: DatabaseId,
         request: &Request,
         wants_hint: bool,
-        caller: &mut impl Caller,
+        caller: &mut C,
     ) -> Result<Reply, Refusal> {
-        let route = self.route(database);
-        route.calls.fetch_add(1, Ordering::Relaxed);
+        let client = caller.client();
+        if client.is_some_and(|it| self.turns_away(database, it)) {
+            return Err(Refusal::Unavailable);
+        }
+        let route = self.node.route(database);
+        (route.calls).fetch_add(C::IS_COUNTED.into(), Ordering::Relaxed);
+        let mut look_at = client.map_or(Duration::MAX, |_| PROBE_AFTER);
         let mut active_changed = route.active_changed.subscribe();
         let (mut started, mut probe_allowance) = (Instant::now(), MAX_PROBING);
         let (call, mut step) = route.update(|route| route.begin(Duration::ZERO, request));
@@ -149,7 +232,9 @@ impl Host {
                 Step::Send(way, id) => {
                     let asked = Instant::now();
                     // Asked after the id was made, so the client outlasted the position that it names.
-                    if !caller.still_waits(self.surely_awake()).await || !is_wanted(request).await {
+                    if !caller.still_waits(self.copies.surely_awake()).await
+                        || !is_wanted(request).await
+                    {
                         return Err(pending.call.failure(Refusal::Unavailable));
                     }
                     let probed = asked.elapsed().min(probe_allowance);
@@ -179,14 +264,25 @@ impl Host {
                     event => event,
                 },
                 _ = active_changed.changed() => Event::ActiveChanged,
-                () = tokio::time::sleep_until(started + pending.call.wake_at()) => Event::Timer,
+                () = tokio::time::sleep_until(started + pending.call.wake_at().min(look_at)) => Event::Timer,
             };
             if matches!(event, Event::Answer(Err(Refusal::Repairing))) {
                 awaits_repair = true;
                 self.excuse_queries(database, request.account.key());
             }
             let now = started.elapsed();
-            step = self.with_links(|links| {
+            if matches!(event, Event::Timer) && now >= look_at {
+                look_at = now + PROBE_AFTER;
+                self.probe(database, client);
+                // To give a change up would leave it in doubt.
+                if client == Some(Client::MailServer)
+                    && matches!(request.operation, Operation::Query(_))
+                    && self.turns_away(database, Client::MailServer)
+                {
+                    return Err(Refusal::Unavailable);
+                }
+            }
+            step = self.peers.with_links(|links| {
                 route.update(|route| route.step(&mut pending.call, now, event, links))
             });
         }
@@ -204,16 +300,19 @@ impl Host {
             let request = request.clone();
             Box::new(Call { id, request })
         };
-        let (route, first_hop) = (self.route(database), way.through.unwrap_or(way.to));
+        let (route, first_hop) = (self.node.route(database), way.through.unwrap_or(way.to));
         let interest = wants_hint.then(|| route.lookouts.interest(first_hop));
         let question = match way.through {
             Some(_) => Question::Relay(way.to, database, make_call(), interest),
-            None => self.question_for(database, make_call(), interest),
+            None => self.copies.question_for(database, make_call(), interest),
         };
         let Question::Call(_, mut call, _, None) = question else {
-            return self.ask(first_hop, question).await.into();
+            return self.peers.ask(first_hop, question).await.into();
         };
-        let acker = self.with_links(|links| route.read(|it| it.choose_witness(&call, way, links)));
+        let distance_to = |node| self.node.health.distance_to(node);
+        let acker = self
+            .peers
+            .with_links(|links| route.read(|it| it.choose_witness(&call, way, links, distance_to)));
         if let Some(acker) = acker {
             // Boxed, or every session's future would have room for it.
             match Box::pin(self.read_witnessed(database, [way.to, acker], call, interest)).await {
@@ -222,15 +321,7 @@ impl Host {
             }
         }
         let question = Question::Call(database, call, interest, None);
-        self.ask(first_hop, question).await.into()
-    }
-
-    pub(crate) fn with_links<T>(&self, work: impl FnOnce(Links) -> T) -> T {
-        work(Links {
-            nodes: &self.nodes(),
-            is_up: &|node| self.is_up(node),
-            is_suspect: &|node| self.is_suspect(node),
-        })
+        self.peers.ask(first_hop, question).await.into()
     }
 }
 

@@ -17,12 +17,17 @@ use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use candor_disk::{DatabaseId, Disk, FileId, FileKind};
 use candor_store::{Lsn, PAGE_BYTES, claimed_version};
 use jiff::Timestamp;
 use parking_lot::Mutex;
 
+use crate::copies::Copies;
+use crate::node_state::NodeState;
+use crate::peers::Peers;
+use crate::volume::Volumes;
 pub(crate) use asking::{SetAsideAnswer, SetAsideQuestion};
 pub use reading::lacks_page;
 pub(crate) use reading::read_contents;
@@ -31,6 +36,14 @@ const FOLDER: &str = "set-aside";
 const DIVERGED: &str = "diverged";
 const MAX_ENTRIES_A_DATABASE: usize = 4;
 const PAGES_A_READ: usize = 256;
+
+/// Sets copies aside, and reads those that any node has set aside.
+pub struct SetAsideCopies {
+    pub(crate) node: Arc<NodeState>,
+    pub(crate) peers: Arc<Peers>,
+    pub(crate) copies: Arc<Copies>,
+    pub(crate) volumes: Arc<Volumes>,
+}
 
 pub(crate) struct SetAside {
     data_folder: PathBuf,

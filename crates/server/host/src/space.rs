@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use candor_replica::{Fullness, PATROL};
 
-use crate::Host;
+use crate::node_state::NodeState;
 use crate::volume::Volume;
 
 const MIN_SAMPLE_GAP: Duration = Duration::from_millis(5);
 const REPEAT_ALARM_EVERY: Duration = Duration::from_secs(600);
 
-pub(crate) async fn watch(host: Host, volume: Arc<Volume>) {
+pub(crate) async fn watch(node_state: Arc<NodeState>, volume: Arc<Volume>) {
     let gauge = volume.pacer.space();
     let (mut told, mut told_at) = (Fullness::Normal, Duration::ZERO);
     loop {
@@ -19,7 +19,7 @@ pub(crate) async fn watch(host: Host, volume: Arc<Volume>) {
         let (sampler, disk) = (gauge.clone(), volume.disk());
         _ = tokio::task::spawn_blocking(move || sampler.sample(&*disk)).await;
         if let Some(report) = gauge.report() {
-            let now = host.now().monotonic;
+            let now = node_state.now().monotonic;
             let is_due = told != Fullness::Normal && now - told_at >= REPEAT_ALARM_EVERY;
             if report.fullness != told || is_due {
                 match report.fullness {

@@ -5,24 +5,28 @@ use std::time::Duration;
 use candor_mail::Database;
 use tokio::time::{Instant, sleep};
 
-use crate::Host;
+use crate::copies::Copies;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-impl Host {
-    /// Ends once each copy serves or follows a leader's log, and at once in a small cluster. A copy
-    /// that cannot start holds it up for a third of the time that a fleet's start is given.
+impl Copies {
+    /// Ends once each copy serves or follows a leader's log, and at once in a small cluster. It gives
+    /// up when none has started for a third of the time that a fleet's start is given.
     pub(crate) async fn await_started_copies(&self) {
-        let (now, copies) = (Instant::now(), &self.0.copies);
-        let deadline = now + (self.0.coordinator.start_ends() - now) / 3;
+        let mut progressed = Instant::now();
+        let patience = (self.node.coordinator.start_ends() - progressed) / 3;
         let has_started =
             |it: &Database| it.replica().serving().is_some() || it.replica().witness().is_some();
-        let have_started = || {
-            copies
-                .values()
-                .all(|it| it.inspect(has_started) == Ok(true))
-        };
-        while Instant::now() < deadline && !have_started() {
+        let mut fewest_waiting = usize::MAX;
+        while progressed.elapsed() < patience {
+            let waiting = (self.values()).filter(|it| it.inspect(has_started) != Ok(true));
+            match waiting.count() {
+                0 => return,
+                count if count < fewest_waiting => {
+                    (fewest_waiting, progressed) = (count, Instant::now());
+                }
+                _ => {}
+            }
             sleep(POLL_INTERVAL).await;
         }
     }

@@ -2,6 +2,7 @@
 //! Also hands over those that need the coordinator, while only other nodes reach it.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use candor_disk::DatabaseId;
@@ -11,9 +12,9 @@ use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::Host;
 use crate::copy::Work;
 use crate::peers::Asker;
+use crate::steering::Steering;
 use crate::wire::{Question, Response};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -38,9 +39,9 @@ struct StuckActive {
 
 impl StuckActive {
     /// If the coordinator has gone back, a successor would depose this copy, and then wait for all copies.
-    async fn has_successor(&self, host: &Host) -> bool {
+    async fn has_successor(&self, steering: &Arc<Steering>) -> bool {
         let can_succeed = async |&node: &NodeId| {
-            let asking = host.ask(node, Question::Record(self.database));
+            let asking = steering.peers.ask(node, Question::Record(self.database));
             let Ok(Response::Record(seen)) = timeout(ANSWER_TIMEOUT, asking).await else {
                 return false;
             };
@@ -51,11 +52,11 @@ impl StuckActive {
     }
 }
 
-impl Host {
-    pub(crate) fn answer_about_record(&self, database: DatabaseId, asker: Asker) {
-        let host = self.clone();
-        self.0.runtime.spawn(async move {
-            let coordinator = &host.0.coordinator;
+impl Steering {
+    pub(crate) fn answer_about_record(self: &Arc<Self>, database: DatabaseId, asker: Asker) {
+        let steering = self.clone();
+        self.node.runtime.spawn(async move {
+            let coordinator = &steering.node.coordinator;
             let reading = coordinator.ask(database, CoordinatorRequest::Read);
             let response = match timeout(ANSWER_TIMEOUT, reading).await {
                 Ok(Ok(reply)) if coordinator.write_problem().is_none() => {
@@ -66,17 +67,17 @@ impl Host {
                 }
                 _ => Response::Nothing,
             };
-            host.respond(asker, response);
+            steering.peers.respond(asker, response);
         });
     }
 
     /// The copies that are still active stop for good. Ends once they have left word of that, so that
     /// two copies can start without the third. The caller bounds the wait.
     pub async fn leave_word_of_stop(&self) {
-        self.tell_copies(|| Input::Stop(Stopping::Now));
+        self.copies.tell_copies(|| Input::Stop(Stopping::Now));
         let owes_word = |it: &Database| it.replica().owes_word_of_stop();
-        while self.0.coordinator.is_reachable()
-            && (self.0.copies.values()).any(|copy| copy.inspect(owes_word) == Ok(true))
+        while self.node.coordinator.is_reachable()
+            && (self.copies.values()).any(|copy| copy.inspect(owes_word) == Ok(true))
         {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
@@ -85,7 +86,7 @@ impl Host {
     /// Ends once each database that can do without this node has another active. Their preferred
     /// copies stay the same. The caller bounds the wait.
     pub async fn step_down(&self) {
-        self.tell_copies(|| Input::Stop(Stopping::Soon));
+        self.copies.tell_copies(|| Input::Stop(Stopping::Soon));
         let has_successor = |database: &Database| {
             let status = database.replica().status();
             // A successor needs the third copy to acknowledge for it.
@@ -93,16 +94,16 @@ impl Host {
             status.role == RoleName::Active && ackers.count() >= 2
         };
         let mut leaving = Vec::new();
-        while self.0.coordinator.is_reachable() {
-            for copy in self.0.copies.values() {
+        while self.node.coordinator.is_reachable() {
+            for copy in self.copies.values() {
                 if copy.inspect(has_successor) == Ok(true) {
-                    copy.drive(self, [Work::Input(Input::StepDown)]);
+                    copy.drive(&self.copies, [Work::Input(Input::StepDown)]);
                     leaving.extend(Some(copy.id).filter(|id| !leaving.contains(id)));
                 }
             }
             leaving.retain(|&id| {
-                let serving = self.assignment(id).and_then(|record| record.serving());
-                serving.is_none_or(|node| node == self.me())
+                let serving = self.node.assignment(id).and_then(|record| record.serving());
+                serving.is_none_or(|node| node == self.node.me())
             });
             if leaving.is_empty() {
                 return;
@@ -113,29 +114,29 @@ impl Host {
 }
 
 /// Only an active can record a move, or a change of ackers. One that has nothing to record stays.
-pub(crate) async fn yield_while_cut_off(host: Host) {
+pub(crate) async fn yield_while_cut_off(steering: Arc<Steering>) {
     let mut looks = BTreeMap::<DatabaseId, u32>::new();
     loop {
         candor_cluster::sleep_aligned(CUT_OFF_LOOK_INTERVAL).await;
         let earlier = std::mem::take(&mut looks);
-        if host.0.coordinator.is_reachable() {
+        if steering.node.coordinator.is_reachable() {
             continue;
         }
-        let stuck = stuck_actives(&host);
-        let asking = Vec::from_iter(stuck.iter().map(|it| it.has_successor(&host)));
+        let stuck = stuck_actives(&steering);
+        let asking = Vec::from_iter(stuck.iter().map(|it| it.has_successor(&steering)));
         let answers = join_all(asking).await;
         for (active, _) in stuck.iter().zip(answers).filter(|it| it.1) {
             let id = active.database;
             let count = earlier.get(&id).map_or(1, |it| it.saturating_add(1));
             looks.insert(id, count);
             if count >= CUT_OFF_LOOKS {
-                host.drive(id, [Work::Input(Input::StepDown)]);
+                steering.copies.drive(id, [Work::Input(Input::StepDown)]);
             }
         }
     }
 }
 
-fn stuck_actives(host: &Host) -> Vec<StuckActive> {
+fn stuck_actives(steering: &Arc<Steering>) -> Vec<StuckActive> {
     let stuck = |database, copy: &Database| {
         let proposed_version = copy.replica().proposed_version()?;
         let passives = copy.replica().status().passives.into_iter();
@@ -146,6 +147,6 @@ fn stuck_actives(host: &Host) -> Vec<StuckActive> {
             ackers: ackers.collect(),
         })
     };
-    let copies = host.0.copies.iter();
+    let copies = steering.copies.iter();
     (copies.filter_map(|(&id, copy)| copy.inspect(|it| stuck(id, it)).ok()?)).collect()
 }

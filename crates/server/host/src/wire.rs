@@ -54,6 +54,8 @@ pub(crate) enum Frame {
     /// From level 6 on, as is the next.
     ToStandIn(DatabaseId, candor_replica::ToStandIn),
     FromStandIn(DatabaseId, candor_replica::FromStandIn),
+    /// From level 6 on, in place of `Votes`.
+    VoteBatch(candor_replica::VoteBatch),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -105,6 +107,8 @@ pub(crate) enum Question {
     Record(DatabaseId),
     /// From level 6 on.
     Notes(DatabaseId, crate::safeguards::Ask),
+    /// From level 6 on: see [`Loss::kept_with_stand_ins`].
+    KeptWithStandIns(DatabaseId),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -147,7 +151,8 @@ impl Frame {
             | Self::ToStandIn(..)
             | Self::FromStandIn(..)
             | Self::Polls(_)
-            | Self::Votes(_) => Lane::Log,
+            | Self::Votes(_)
+            | Self::VoteBatch(_) => Lane::Log,
             Self::Respond(_, Response::Archive(archive::Told::Log(_))) => Lane::Bulk,
             Self::Respond(_, Response::SetAside(_) | Response::Admin(_) | Response::Notes(_)) => {
                 Lane::Bulk
@@ -180,7 +185,9 @@ impl Frame {
             Self::Ask(_, Question::Call(_, call, ..)) => match &mut call.request.operation {
                 Operation::Change(Change::Upload { piece, .. }) => visit(0, piece),
                 Operation::Change(
-                    Change::Append { message, .. } | Change::File { message, .. },
+                    Change::Append { message, .. }
+                    | Change::AppendIfPlain { message }
+                    | Change::File { message, .. },
                 ) => visit(0, &mut message.last_piece),
                 Operation::Change(Change::Deliver(delivery)) => {
                     (delivery.message.iter_mut()).for_each(|it| visit(0, &mut it.last_piece));

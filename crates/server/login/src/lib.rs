@@ -3,6 +3,7 @@
 //! The `gate` takes each attempt past the `throttle` to `passwords`, which remembers right ones, asks
 //! their keepers over `peers`, and has the `pool` work out the rest. `schemes` knows the kinds of
 //! hash, and `seats` counts connections. LDAP and OAuth are among the `authorities`.
+//! Those who have got in are listed in `sessions`.
 
 mod authorities;
 mod gate;
@@ -13,6 +14,7 @@ mod peers;
 mod pool;
 mod schemes;
 mod seats;
+mod sessions;
 mod throttle;
 
 use candor_mail::{Access, Account, Address, Answer, Incarnation, Operation, Query, Refusal};
@@ -25,6 +27,7 @@ pub use passwords::{Passwords, Undecided, Verdict};
 pub use peers::start_keepers;
 pub use pool::Rank;
 pub use schemes::{BadPassword, EXTERNAL, Secret, with_key_id, without_key_id};
+pub use sessions::{Session, Sessions, SessionsOf};
 
 /// All that a database knows of who may use an account.
 pub struct Record {

@@ -10,7 +10,8 @@ use std::sync::Arc;
 use parking_lot::{Condvar, Mutex};
 use rustix::process::setpriority_process;
 
-/// With one thread for every two copies, hashing takes under a sixth of the copies' memory.
+/// A node's bound on memory has room for a hash beside each of its first copies. With one thread for every
+/// two copies beyond that, hashing takes under a sixth of the copies' memory.
 const THREADS_WITH_FEW_COPIES: usize = 4;
 const COPIES_PER_THREAD: usize = 2;
 /// Several seconds of work. Beyond that, it is kinder to say "try again".
@@ -115,7 +116,8 @@ impl Pool {
 }
 
 fn max_threads(cores: usize, copies: usize) -> usize {
-    (cores * 3 / 4).clamp(1, THREADS_WITH_FEW_COPIES.max(copies / COPIES_PER_THREAD))
+    let fitting = (copies.clamp(1, THREADS_WITH_FEW_COPIES)).max(copies / COPIES_PER_THREAD);
+    (cores * 3 / 4).clamp(1, fitting)
 }
 
 #[cfg(test)]
@@ -127,7 +129,14 @@ mod tests {
 
     #[test]
     fn as_many_hashes_run_at_once_as_cores_and_memory_allow() {
-        for (cores, copies, threads) in [(1, 48, 1), (32, 1, 4), (16, 48, 12), (128, 48, 24)] {
+        for (cores, copies, threads) in [
+            (1, 48, 1),
+            (32, 0, 1),
+            (32, 1, 1),
+            (32, 6, 4),
+            (16, 48, 12),
+            (128, 48, 24),
+        ] {
             let pool = Pool::new(QUEUE_PER_THREAD, move || max_threads(cores, copies));
             let (together, (done, ended)) = (Arc::new(Barrier::new(threads)), mpsc::channel());
             for _ in 0..3 * threads {

@@ -34,6 +34,15 @@ pub fn create_private(path: &Path, text: &str) -> io::Result<()> {
     File::open(folder_of(path))?.sync_all()
 }
 
+/// For a folder to which anybody may write. It refuses another user's file.
+pub fn read_own(path: &Path) -> io::Result<String> {
+    let is_own = |it: Metadata| it.is_file() && it.uid() == rustix::process::geteuid().as_raw();
+    match is_own(std::fs::symlink_metadata(path)?) {
+        true => std::fs::read_to_string(path),
+        false => Err(io::ErrorKind::PermissionDenied.into()),
+    }
+}
+
 /// Temporary files are born with mode 0600.
 fn draft(path: &Path, text: &str) -> io::Result<NamedTempFile> {
     let mut file = NamedTempFile::new_in(folder_of(path))?;

@@ -97,6 +97,20 @@ pub fn raise_open_file_limit() -> Option<u64> {
     getrlimit(Resource::Nofile).current
 }
 
+/// Grows the kernel's table of this process's open files now, while that is free. Call it before any thread starts.
+///
+/// Later, each doubling of the table would stop every thread that accepts a client or opens a file for
+/// some tens of milliseconds, and would do so just when a crowd arrives.
+pub fn make_room_for_open_files() {
+    /// The table then takes 1 MiB.
+    const MOST_FILES: u64 = 1 << 17;
+    let files = raise_open_file_limit().map_or(MOST_FILES, |it| it.min(MOST_FILES));
+    drop(rustix::io::fcntl_dupfd_cloexec(
+        io::stderr(),
+        files as i32 - 1,
+    ));
+}
+
 /// Unlike `println!`, survives a reader that has gone away.
 pub fn say(line: impl Display) {
     match QUEUES.get() {

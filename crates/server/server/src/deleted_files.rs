@@ -44,7 +44,10 @@ impl DeletedFiles {
                 checkpoint(&host, self.find(is_harmed).await).await;
             }
         };
-        tokio::join!(look, self.keep_glancing(|it| host.save_truncated_log(it)));
+        tokio::join!(
+            look,
+            self.keep_glancing(|it| host.copies().save_truncated_log(it))
+        );
     }
 
     async fn keep_glancing(&self, save: impl Fn(DatabaseId)) {
@@ -65,7 +68,9 @@ impl DeletedFiles {
     pub async fn save_truncated(&self, host: &Host) {
         let look = tokio::time::timeout(LOOK_TIMEOUT, self.find(FileDisk::has_truncated_log));
         let found = look.await.unwrap_or_default();
-        found.iter().for_each(|&it| host.save_truncated_log(it));
+        found
+            .iter()
+            .for_each(|&it| host.copies().save_truncated_log(it));
         checkpoint(host, found).await;
     }
 
@@ -97,7 +102,7 @@ async fn checkpoint(host: &Host, databases: Vec<DatabaseId>) {
         through: Position(0),
         verify: false,
     };
-    join_all((databases.into_iter()).map(|it| host.chore(host.me(), it, chore))).await;
+    join_all((databases.into_iter()).map(|it| host.peers().chore(host.me(), it, chore))).await;
 }
 
 #[cfg(test)]

@@ -11,11 +11,13 @@ use candor_admin_api::{self as admin, Admin};
 use candor_cluster::{Coordinator, Crowd};
 use candor_config::Config;
 use candor_disk::FileKind;
-use candor_login::{Authorities, Gate, Passwords, start_keepers};
+use candor_host::Client;
+use candor_login::{Authorities, Gate, Passwords, Sessions, start_keepers};
 use candor_protocol::intake::Budget;
 use candor_protocol::{filter, imap, lmtp, managesieve, sasl};
 use candor_recorder::Recorder;
 use candor_service::HostService;
+use candor_threads::{Pool, Threads};
 use candor_tls::Acceptor;
 
 use super::entrance::{AdminEntrance, ImapEntrance, LmtpEntrance, NOT_LISTED, SaslEntrance};
@@ -53,18 +55,26 @@ pub struct Doors {
     admin: Door,
     sasl: Option<Door>,
     filter: filter::Settings,
+    threads: Threads,
 }
 
 impl Doors {
-    pub async fn bind(config: &Config, open_files: Option<u64>) -> anyhow::Result<Self> {
-        let door = async |address, purpose, limit, refusal| {
+    pub async fn bind(
+        config: &Config,
+        open_files: Option<u64>,
+        threads: &Threads,
+    ) -> anyhow::Result<Self> {
+        let door_in = async |pool: &Pool, address, purpose, limit, refusal| {
             anyhow::Ok(Door {
-                listener: bind(address, purpose).await?,
+                listener: pool.spawn(bind(address, purpose)).await?,
                 limit,
                 refusal,
                 connections: Connections::default(),
-                has_time: Box::new(|| true),
+                admission: None,
             })
+        };
+        let door = |address, purpose, limit, refusal| {
+            door_in(&threads.sessions, address, purpose, limit, refusal)
         };
         let listen = config.listen;
         let [imap, lmtp] = connection_limits(config, open_files);
@@ -87,7 +97,15 @@ impl Doors {
             imap,
             imaps,
             lmtp: door(listen.lmtp, "LMTP", lmtp, LMTP_REFUSAL).await?,
-            admin: door(listen.admin, "admin", ADMIN_CONNECTIONS, HTTP_REFUSAL).await?,
+            threads: threads.clone(),
+            admin: door_in(
+                &threads.admin,
+                listen.admin,
+                "admin",
+                ADMIN_CONNECTIONS,
+                HTTP_REFUSAL,
+            )
+            .await?,
         })
     }
 
@@ -100,6 +118,8 @@ impl Doors {
         injectors: Injectors,
         shutdown: &super::Shutdown,
     ) -> anyhow::Result<Overseer> {
+        let threads = self.threads.clone();
+        let among_admin_tasks = threads.admin.enter();
         let overseer = Overseer::start(
             service.host.clone(),
             coordinator.clone(),
@@ -112,17 +132,15 @@ impl Doors {
         if tls.imap.is_some() {
             crate::ticket_keys::share(tls.ticket_keys, host.clone(), keepers.clone());
         }
-        let passwords = Passwords::start(keepers, move || host.copy_count())?;
-        for door in [&mut self.imap, &mut self.lmtp]
-            .into_iter()
-            .chain(&mut self.imaps)
-        {
-            let host = service.host.clone();
-            door.has_time = Box::new(move || host.takes_connection());
+        let passwords = Passwords::start(keepers, move || host.copies().copy_count())?;
+        let people = std::iter::once(&mut self.imap).chain(&mut self.imaps);
+        let people = people.map(|door| (door, Client::Person));
+        for (door, client) in people.chain([(&mut self.lmtp, Client::MailServer)]) {
+            door.admission = Some((service.host.clone(), client));
         }
         let hurried = |acceptor: Acceptor| {
             let host = service.host.clone();
-            acceptor.hurried_when(move || host.is_short_of_time())
+            acceptor.hurried_when(move || host.calls().is_short_of_time())
         };
         let (imap_tls, lmtp_tls) = (tls.imap.map(hurried), tls.lmtp.map(hurried));
         let budget = Budget::new(INTAKE_BYTES, INTAKE_PATIENCE);
@@ -132,11 +150,13 @@ impl Doors {
         let recorder = Recorder::start(config.node.0, &config.data_dir, &config.events)?;
         shutdown.recorder.get_or_init(|| recorder.clone());
         let authorities = Authorities::start(&config.auth)?;
+        let sessions = Sessions::default();
         let admin = Admin {
             events: Events::start(
                 &service,
                 overseer.clone(),
                 recorder,
+                sessions.clone(),
                 authorities.oauth_keys(),
                 &config.data_dir,
             ),
@@ -161,6 +181,7 @@ impl Doors {
             ],
         };
         tokio::spawn(admin::expiry::Sweeper::new(&admin).run());
+        tokio::spawn(admin::messages::indexer::run(admin.service.host.clone()));
         let router = admin.into_router();
         let entrance = AdminEntrance {
             tls: tls.admin,
@@ -178,6 +199,9 @@ impl Doors {
             })
         }));
 
+        drop(among_admin_tasks);
+
+        let _among_sessions = threads.sessions.enter();
         tokio::spawn(candor_service::send_due_redirects(
             service.clone(),
             self.filter.clone(),
@@ -212,12 +236,18 @@ impl Doors {
             let (entrance, settings, service, budget) = shared.clone();
             async move {
                 if let Some((stream, client)) = entrance.admit(stream, peer).await {
-                    lmtp::serve(stream, client, settings, service, budget).await;
+                    lmtp::serve(stream, client, settings, service.metered(), budget).await;
                 }
             }
         }));
 
-        let gate = Gate::new(service.clone(), passwords, authorities, config.logins);
+        let gate = Gate::new(
+            service.clone(),
+            passwords,
+            authorities,
+            sessions,
+            config.logins,
+        );
         if let Some((door, settings)) = self.sasl.zip(config.auth.sasl.as_ref()) {
             let (networks, gate) = (settings.networks.clone(), gate.clone());
             let entrance = SaslEntrance { networks, gate };
@@ -231,10 +261,9 @@ impl Doors {
             }));
         }
 
-        let threads = tokio::runtime::Handle::current().metrics().num_workers();
         let settings = Arc::new(imap::Settings {
             max_message_bytes,
-            searches: imap::SearchBudget::for_runtime(threads),
+            searches: imap::SearchBudget::for_threads(threads.sessions.max_helpers()),
             requires_tls: !security.allow_cleartext_passwords,
             shedding: shutdown.imap.clone(),
             ..Default::default()
@@ -285,6 +314,10 @@ impl Doors {
                 service.clone(),
             ));
         }
+        tokio::spawn(crate::starvation::shed_while_starved(
+            service.host.calls().starvation(),
+            shutdown.imap.clone(),
+        ));
         let shared = (entrance, settings, service, budget);
         let imaps = self.imaps.map(|door| (door, true));
         for (door, starts_with_tls) in [(self.imap, false)].into_iter().chain(imaps) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use candor_config::Network;
 use candor_login::{Gate, Visitor};
-use candor_protocol::Transport;
+use candor_protocol::{Kickable, Transport};
 use candor_service::HostService;
 use candor_tls::Acceptor;
 use socket2::SockRef;
@@ -53,7 +53,7 @@ impl ImapEntrance {
         mut stream: TcpStream,
         peer: SocketAddr,
         starts_with_tls: bool,
-    ) -> Option<(ClientStream, SocketAddr, Visitor<HostService>)> {
+    ) -> Option<(Kickable<ClientStream>, SocketAddr, Visitor<HostService>)> {
         let client = find_client(&self.proxies, &mut stream, peer).await?;
         // Before the handshake, so that those that stall count too.
         let Some(visitor) = self.gate.admit(client.ip()) else {
@@ -67,7 +67,7 @@ impl ImapEntrance {
             true => with_implicit_tls(stream, self.tls.clone()).await?,
             false => ClientStream::Clear(stream, self.tls.clone()),
         };
-        Some((stream, client, visitor))
+        Some((Kickable::new(stream, visitor.kick()), client, visitor))
     }
 }
 

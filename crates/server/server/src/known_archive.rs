@@ -35,6 +35,8 @@ pub async fn keep(
     let address = (config.cluster.members.get(&config.node)).map_or("", |it| &it.peer);
     let runs_at = format!("{address} {}", folder.display());
     let mut saved = history.recall(config.node.0, runs_at, kept);
+    let looking = history.clone();
+    tokio::spawn(async move { looking.note_first_folder().await });
     tokio::spawn(async move {
         while !is_unread && saved.changed().await.is_ok() {
             let Some(saved) = *saved.borrow_and_update() else {

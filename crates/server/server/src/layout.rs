@@ -78,7 +78,7 @@ pub async fn keep(host: &Host, coordinator: &Coordinator, folder: &DataFolder) -
 }
 
 async fn await_commit(host: &Host) {
-    while !host.has_commit() {
+    while !host.copies().has_commit() {
         sleep(COMMIT_POLL_INTERVAL).await;
     }
 }

@@ -1,5 +1,8 @@
 //! `candor node`: joins the disk, the host, the protocols and the admin API into one process.
 
+// Proving that a session's future is `Send` follows its calls all the way to a socket.
+#![recursion_limit = "256"]
+
 mod applicant;
 mod deleted_files;
 mod disks;
@@ -20,6 +23,7 @@ mod read_path;
 mod seldom;
 mod shutdown;
 mod sieve;
+mod starvation;
 mod stream;
 mod ticket_keys;
 mod tls;
@@ -37,8 +41,8 @@ use candor_config::DataFolder;
 use candor_config::{Config, RestorePlan, read_archive_key};
 use candor_host::{Host, HostSettings, RestoreSource};
 use candor_process::{self as process, StopSignals};
-use candor_service::Floor;
 use candor_service::HostService;
+use candor_threads::Threads;
 
 use disks::Disks;
 use doors::Doors;
@@ -53,27 +57,27 @@ const EARLY_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub fn run(file: &Path) -> anyhow::Result<()> {
     memory::set_up();
+    process::make_room_for_open_files();
     process::queue_output()?;
     process::log_to_stderr("info");
     let config = Config::load(file)?;
     if std::fs::metadata(file).is_ok_and(|file| file.permissions().mode() & 0o077 != 0) {
         tracing::warn!(file = %file.display(), "others may read the secrets; chmod it to 0600");
     }
-    let floor = Arc::new(Floor::default());
-    let runtime = floor.runtime(memory::tidy_up)?;
+    let threads = Threads::start(memory::tidy_up)?;
     let shutdown = Shutdown::default();
-    let outcome = runtime.block_on(async {
+    let outcome = threads.copies.block_on(async {
         let mut signals = StopSignals::catch()?;
         tokio::select! {
             () = shutdown.after(&mut signals) => Ok(()),
-            failure = serve(config, floor, &shutdown) => failure.map(|never| match never {}),
+            failure = serve(config, &threads, &shutdown) => failure.map(|never| match never {}),
         }
     });
     if let Some(recorder) = shutdown.recorder.get() {
         recorder.drain();
     }
     // All that was acknowledged is on disk, so there is nothing to wait for.
-    runtime.shutdown_background();
+    threads.halt();
     let disks = std::mem::take(&mut *shutdown.files.lock());
     for files in disks {
         files.put_back();
@@ -102,7 +106,7 @@ fn start_again() -> std::io::Error {
 
 async fn serve(
     config: Config,
-    floor: Arc<Floor>,
+    threads: &Threads,
     shutdown: &Shutdown,
 ) -> anyhow::Result<Infallible> {
     let tls = NodeTls::start(&config)?;
@@ -145,11 +149,11 @@ async fn serve(
     let open = move || Disks::open(parts.0, parts.1, parts.2, parts.3);
     let disks = tokio::task::spawn_blocking(open).await??;
     let peer_listener = bind(config.listen.peer, "peers").await?;
-    let doors = Doors::bind(&config, open_files).await?;
+    let doors = Doors::bind(&config, open_files, threads).await?;
 
-    let address = config.cluster.coordinator_address(tls.etcd.clone());
+    let address = config.coordinator_address(tls.etcd.clone());
     let coordinator = Coordinator::new(address, layout.clone())?;
-    Host::recall_coordinator(&coordinator, folder.path.clone()).await;
+    candor_host::NodeState::recall_coordinator(&coordinator, folder.path.clone()).await;
     let roster = Roster::before_reading_removals();
     let admission = applicant::describe(&config, &folder).run(coordinator.clone(), roster.clone());
     let mut refusal = Box::pin(admission);
@@ -183,6 +187,7 @@ async fn serve(
     let members = config.cluster.members.iter();
     let settings = HostSettings {
         tidy_up: memory::tidy_up,
+        sessions: threads.sessions.clone(),
         me: config.node,
         layout,
         peers: members.map(|(&id, node)| (id, node.peer.clone())).collect(),
@@ -205,18 +210,22 @@ async fn serve(
     let host = Host::start(settings, attach, peer_listener, coordinator.clone())?;
     tokio::spawn(scrubbed.keep_scrubbing(host.clone()));
     disks.host.send_replace(Some(host.clone()));
-    memory::keep_within_bound(host.clone(), config.cache_bytes() as u64)?;
+    memory::keep_within_bound(host.clone(), threads.clone(), config.cache_bytes() as u64)?;
     if let Some((history, settings)) = archive {
-        host.start_archiving(history, settings, unlabelled)?;
+        host.archiving()
+            .start_archiving(history, settings, unlabelled)?;
     }
+    let cold = config.cold.as_ref().map(|it| it.settings());
+    host.cold().start(cold.unwrap_or_default());
     let overseer = doors.open(
         &config,
         tls,
         HostService {
             host: host.clone(),
-            floor,
             master: Default::default(),
             patience: None,
+            meter: None,
+            is_beyond_limits: false,
         },
         coordinator.clone(),
         disks.injectors.clone(),
@@ -233,8 +242,8 @@ async fn serve(
         "started"
     );
     tokio::select! {
-        reason = host.fatal() => bail!(reason),
-        () = host.await_other_disks() => {
+        reason = host.node().fatal() => bail!(reason),
+        () = host.disks().await_other_disks() => {
             tracing::warn!("{OtherDisks}");
             bail!(OtherDisks)
         }
@@ -257,6 +266,7 @@ fn restore_source(
         validities: plan.validities,
         added_databases: plan.added_databases,
         has_had_holds: plan.has_had_holds,
+        has_had_domain_limits: plan.has_had_domain_limits,
         ..Default::default()
     };
     if members.merge(&planned) {
@@ -271,10 +281,10 @@ fn restore_source(
         bounds: plan.bounds,
         accepts_loss: plan.accept_data_loss,
         settle_work_under_way: |it| {
-            Box::pin(candor_admin_api::later_orders::settle_work_under_way(it))
+            Box::pin(candor_operations::later_orders::settle_work_under_way(it))
         },
         has_every_order: plan.has_every_order,
-        find_undone: |copy| Box::pin(candor_admin_api::later_orders::find_undone(copy)),
+        find_undone: |copy| Box::pin(candor_operations::later_orders::find_undone(copy)),
         left_empty: plan.left_empty,
         plan_file: config.data_dir.join(RestorePlan::FILE),
     }))

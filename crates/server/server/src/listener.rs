@@ -2,11 +2,14 @@
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use candor_admin_api::Connections;
+use candor_host::{Client, Host};
 use candor_process::files::PREDECESSOR_PATIENCE;
+use candor_threads::Pool;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
@@ -31,8 +34,8 @@ pub struct Door {
     /// What a client over the limit is told, in its own protocol.
     pub refusal: &'static str,
     pub connections: Connections,
-    /// Says whether the node has time for another client.
-    pub has_time: Box<dyn Fn() -> bool + Send + Sync>,
+    /// Whose scheduler says when such a client may come in. Without it, all may at once.
+    pub admission: Option<(Host, Client)>,
 }
 
 pub async fn bind(address: SocketAddr, purpose: &str) -> anyhow::Result<TcpListener> {
@@ -77,7 +80,7 @@ pub async fn bind_when_free(address: SocketAddr, purpose: &'static str) -> TcpLi
 }
 
 impl Door {
-    /// Runs each session as a task of its own, for ever.
+    /// Runs each session as a task of its own in the current pool, for ever.
     pub async fn serve<Session>(self, session: impl Fn(TcpStream, SocketAddr) -> Session)
     where
         Session: Future + Send + 'static,
@@ -87,8 +90,12 @@ impl Door {
         if let Err(error) = SockRef::from(&self.listener).set_tcp_notsent_lowat(UNSENT_BYTES) {
             tracing::warn!(%error, "cannot limit what the kernel keeps for slow clients");
         }
-        let warning = Seldom::new();
+        let (warning, pool) = (Seldom::new(), Pool::current());
+        let (admission, mut pause) = (Arc::new(self.admission), Duration::ZERO);
         loop {
+            if !pause.is_zero() {
+                tokio::time::sleep(std::mem::take(&mut pause)).await;
+            }
             let (stream, client) = match self.listener.accept().await {
                 Ok(accepted) => accepted,
                 Err(error) if error.kind() == ErrorKind::ConnectionAborted => continue,
@@ -101,7 +108,13 @@ impl Door {
                     continue;
                 }
             };
-            if self.connections.open.get().unsigned_abs() >= self.limit || !(self.has_time)() {
+            let has_room = self.connections.open.get().unsigned_abs() < self.limit;
+            let may_stay;
+            (may_stay, pause) = match &*admission {
+                Some((host, client)) if has_room => host.calls().take_connection(*client),
+                _ => (has_room, Duration::ZERO),
+            };
+            if !may_stay {
                 self.connections.refused.inc();
                 // A new socket has room for one line, so this neither waits nor needs a task.
                 let _ = rustix::io::write(&stream, self.refusal.as_bytes());
@@ -109,14 +122,18 @@ impl Door {
                 continue;
             }
             self.connections.accepted.inc();
-            let open = self.connections.open.clone();
+            let (open, admission) = (self.connections.open.clone(), admission.clone());
             open.inc();
             // Boxed, or the task would hold room for the session twice over.
             let session = Box::pin(session(stream, client));
-            tokio::spawn(async move {
+            let task = pool.spawn(async move {
                 session.await;
                 open.dec();
+                if let Some((host, client)) = &*admission {
+                    host.calls().end_connection(*client);
+                }
             });
+            task.detach();
         }
     }
 }
@@ -164,7 +181,7 @@ mod tests {
             limit: 1,
             refusal: "busy",
             connections: connections.clone(),
-            has_time: Box::new(|| true),
+            admission: None,
         };
         tokio::spawn(door.serve(|mut stream, _| async move {
             stream.write_all(b"open").await?;

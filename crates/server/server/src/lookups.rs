@@ -25,7 +25,7 @@ pub async fn serve(
         listener: bind_when_free(address, "lookups").await,
         limit: CONNECTIONS,
         refusal: REFUSAL,
-        has_time: Box::new(move || host.takes_connection()),
+        admission: Some((host, candor_host::Client::MailServer)),
         connections: Default::default(),
     };
     let shared = (entrance, settings, service);

@@ -1,7 +1,8 @@
 //! Keeps what the allocator holds from taking a node past its cache and 64 MiB for each copy.
 //!
 //! Under load it keeps over 100 MiB of freed memory for some seconds, which saves page faults. A
-//! node that is near its bound turns *frugal*, and gives such memory back at once.
+//! node that is near its bound turns *frugal*, and gives such memory back at once. It also does
+//! with fewer threads, since each keeps memory of its own.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -9,6 +10,7 @@ use std::{io, thread};
 
 use candor_host::Host;
 use candor_process as process;
+use candor_threads::Threads;
 use mimalloc::{option_get, option_set, sys};
 
 const BYTES_A_COPY: u64 = 64 << 20;
@@ -56,26 +58,29 @@ pub fn tidy_up() {
     }
 }
 
-pub fn keep_within_bound(host: Host, cache_bytes: u64) -> io::Result<()> {
+pub fn keep_within_bound(host: Host, threads: Threads, cache_bytes: u64) -> io::Result<()> {
     let builder = thread::Builder::new().name("memory".into());
-    builder.spawn(move || watch(&host, cache_bytes)).map(drop)
+    builder
+        .spawn(move || watch(&host, &threads, cache_bytes))
+        .map(drop)
 }
 
-fn watch(host: &Host, cache_bytes: u64) {
+fn watch(host: &Host, threads: &Threads, cache_bytes: u64) {
     let usual = FRUGAL_OPTIONS.map(|(option, _)| (option, option_get(option)));
     let mut near_at = None;
     loop {
         thread::sleep(LOOK_EVERY);
-        let bound = cache_bytes + BYTES_A_COPY * host.copy_count().max(1) as u64;
+        let bound = cache_bytes + BYTES_A_COPY * host.copies().copy_count().max(1) as u64;
         if process::own_bytes().is_some_and(|it| it + HEADROOM_BYTES > bound) {
             near_at = Some(Instant::now());
         }
         let is_frugal = near_at.is_some_and(|at| at.elapsed() < FRUGAL_FOR);
-        use_huge_pages(!is_frugal && host.copy_count() >= LEAST_COPIES_FOR_HUGE_PAGES);
+        use_huge_pages(!is_frugal && host.copies().copy_count() >= LEAST_COPIES_FOR_HUGE_PAGES);
         if IS_FRUGAL.swap(is_frugal, Relaxed) != is_frugal {
             for (option, value) in if is_frugal { FRUGAL_OPTIONS } else { usual } {
                 option_set(option, value);
             }
+            threads.set_frugal(is_frugal);
             mimalloc::collect(true);
         }
     }

@@ -10,11 +10,10 @@ use crate::memory::for_pages;
 
 /// The first copy's 64 MiB also hold all that a node needs only once. Each further copy leaves so much
 /// for flush maps, and so much for incoming mail.
-const MAP_BYTES_A_FURTHER_COPY: usize = 24 << 20;
+const MAP_BYTES_A_FURTHER_COPY: usize = (candor_config::MAP_MIB_A_FURTHER_COPY as usize) << 20;
 const WINDOW_BYTES_A_FURTHER_COPY: usize = 12 << 20;
 const LEAST_WINDOW_BYTES: usize = 2 << 20;
-/// The cache keeps one part in so many, however large the maps are. Without it no mail would flow.
-const CACHE_PARTS: usize = 4;
+const CACHE_PARTS: usize = candor_config::CACHE_PARTS as usize;
 const DIVIDE_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Debug, PartialEq)]
@@ -45,8 +44,12 @@ impl Shares {
 pub fn keep_dividing(host: Host, budget: Budget, cache_bytes: usize) -> io::Result<()> {
     let mut had_excess = false;
     let mut divide = move || {
-        let shares = Shares::of(cache_bytes, host.copy_count(), host.flush_map_bytes());
-        host.page_cache().resize(shares.page_bytes);
+        let shares = Shares::of(
+            cache_bytes,
+            host.copies().copy_count(),
+            host.copies().flush_map_bytes(),
+        );
+        host.copies().page_cache().resize(shares.page_bytes);
         budget.set_window(shares.window_bytes);
         if !std::mem::replace(&mut had_excess, shares.excess_bytes > 0) && had_excess {
             tracing::warn!(
@@ -76,6 +79,15 @@ mod tests {
     fn the_map_of_200_gb_comes_out_of_the_cache() {
         let shares = Shares::of(1 << 30, 1, MAP_BYTES_OF_200_GB);
         assert_eq!(shares, Shares::of((1 << 30) - MAP_BYTES_OF_200_GB, 1, 0));
+    }
+
+    #[test]
+    fn the_cache_that_init_chooses_has_room_for_full_maps() {
+        for copies in [1, 6, 16, 48, 200] {
+            let cache_bytes = (candor_config::cache_mib_for(copies as u64) as usize) << 20;
+            let shares = Shares::of(cache_bytes, copies, copies * MAP_BYTES_OF_200_GB);
+            assert!(shares.excess_bytes == 0 && shares.page_bytes >= 200 << 20);
+        }
     }
 
     #[test]

@@ -73,9 +73,9 @@ impl Mounts {
 
     /// Never returns. A disk can lose the one write of the owner or layout file like any other.
     pub async fn keep_scrubbing(self: Arc<Self>, host: Host) {
-        let mut rises = host.level_rises();
+        let mut rises = host.node().level_rises();
         loop {
-            let (mounts, level) = (self.clone(), host.level());
+            let (mounts, level) = (self.clone(), host.node().level());
             let _ = tokio::task::spawn_blocking(move || mounts.scrub(level)).await;
             let _ = tokio::time::timeout(SCRUB_INTERVAL, rises.changed()).await;
         }

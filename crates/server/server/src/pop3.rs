@@ -28,7 +28,7 @@ impl Pop3 {
             listener: bind_when_free(address, "POP3").await,
             limit: self.limit,
             refusal: if starts_with_tls { "" } else { REFUSAL },
-            has_time: Box::new(move || host.takes_connection()),
+            admission: Some((host, candor_host::Client::Person)),
             connections: self.connections.clone(),
         };
         let session = move |stream, peer| {

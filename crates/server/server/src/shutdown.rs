@@ -43,7 +43,7 @@ impl Shutdown {
             if signal == SignalKind::terminate() {
                 self.hand_over(host).await;
             }
-            if timeout(WORD_TIMEOUT, host.leave_word_of_stop())
+            if timeout(WORD_TIMEOUT, host.steering().leave_word_of_stop())
                 .await
                 .is_err()
             {
@@ -60,8 +60,13 @@ impl Shutdown {
     async fn hand_over(&self, host: &Host) {
         let files = self.files.lock().clone();
         let save = join_all(files.iter().map(|it| it.save_truncated(host)));
-        let hand_over =
-            async { tokio::join!(self.lmtp.finish_deliveries(), host.step_down(), save) };
+        let hand_over = async {
+            tokio::join!(
+                self.lmtp.finish_deliveries(),
+                host.steering().step_down(),
+                save
+            )
+        };
         let shed = timeout(
             self.imap.time_needed() + LAST_COMMAND_TIMEOUT,
             self.imap.shed_all(),

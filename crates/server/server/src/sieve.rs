@@ -76,7 +76,7 @@ pub async fn serve(
         listener,
         limit: CONNECTIONS,
         refusal: REFUSAL,
-        has_time: Box::new(move || host.takes_connection()),
+        admission: Some((host, candor_host::Client::Person)),
         connections: Connections::default(),
     };
     let open = door.connections.open.clone();

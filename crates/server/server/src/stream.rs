@@ -16,6 +16,7 @@ use super::listener::{KEEPALIVE, UNSENT_BYTES};
 use super::parting::Parting;
 
 const PROBE_POLL_EVERY: Duration = Duration::from_millis(5);
+const FASTEST_POLL: Duration = Duration::from_millis(1);
 const SLOWEST_POLL: Duration = Duration::from_millis(250);
 const KERNEL_TICK: Duration = Duration::from_millis(10);
 /// The shortest times that the kernel takes.
@@ -74,7 +75,7 @@ fn is_all_acknowledged(socket: &TcpStream) -> io::Result<bool> {
 async fn until(socket: &TcpStream, holds: fn(&TcpStream) -> io::Result<bool>) -> io::Result<()> {
     let began = Instant::now();
     while !holds(socket)? {
-        tokio::time::sleep((began.elapsed() / 16).clamp(PROBE_POLL_EVERY, SLOWEST_POLL)).await;
+        tokio::time::sleep((began.elapsed() / 8).clamp(FASTEST_POLL, SLOWEST_POLL)).await;
     }
     Ok(())
 }
@@ -104,7 +105,9 @@ impl Transport for ClientStream {
     }
 
     fn has_acknowledged_all(&self) -> bool {
-        (self.socket().and_then(is_all_acknowledged)).unwrap_or(false)
+        self.socket().is_ok_and(|it| {
+            candor_cluster::is_open_and_settled(it) || is_all_acknowledged(it).unwrap_or(false)
+        })
     }
 
     async fn drain(&mut self) -> io::Result<()> {
@@ -113,8 +116,11 @@ impl Transport for ClientStream {
     }
 
     async fn probe(&mut self, line: &[u8]) -> io::Result<()> {
-        self.write_all(line).await?;
-        self.flush().await?;
+        // A kernel puts off acknowledging a lone packet for 40 ms or more, but not a pair.
+        for half in line.chunks(line.len().div_ceil(2).max(1)) {
+            self.write_all(half).await?;
+            self.flush().await?;
+        }
         until(self.socket()?, is_all_acknowledged).await
     }
 

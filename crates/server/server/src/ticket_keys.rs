@@ -59,7 +59,7 @@ impl Shared {
     /// The keys go with that count while it is held.
     fn note_removals(&self) -> MutexGuard<'_, u32> {
         let mut known = self.removals.lock().expect("no holder panics");
-        let present = self.host.removals() as u32;
+        let present = self.host.node().removals() as u32;
         if *known != present {
             *known = present;
             self.keys.forget_all();

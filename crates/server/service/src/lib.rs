@@ -1,26 +1,31 @@
 //! The host, as sessions know it.
 
-mod floor;
+mod domain_limits;
 mod outboxes;
+pub mod scan;
 mod spellings;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use candor_host::Host;
+use candor_host::{Client, Cost, Host, Meter, Turn};
 use candor_login::Master;
 use candor_mail::{Address, Incarnation, Operation, Query, Refusal, Reply, Request};
 use candor_protocol::{Caller, Lookout, MailService, Pass, Patience, Push};
 
-pub use floor::Floor;
+pub use domain_limits::Claims;
 pub use outboxes::send_due_redirects;
 
 #[derive(Clone)]
 pub struct HostService {
     pub host: Host,
-    pub floor: Arc<Floor>,
     pub master: Master,
+    /// Only a mail server's calls have one.
     pub patience: Option<Patience>,
+    /// Only a connection's calls, and background work's, are weighed.
+    pub meter: Option<Arc<Meter>>,
+    /// Its changes are not held to their domains' limits.
+    pub is_beyond_limits: bool,
 }
 
 pub struct HostLookout {
@@ -35,6 +40,10 @@ impl<C: Caller> candor_host::Caller for HostCaller<'_, C> {
     fn still_waits(&mut self, awake: Duration) -> impl Future<Output = bool> + Send {
         self.0.still_waits(awake)
     }
+
+    fn client(&self) -> Option<Client> {
+        Some(Client::Person)
+    }
 }
 
 impl candor_host::Caller for &HostService {
@@ -45,12 +54,32 @@ impl candor_host::Caller for &HostService {
     fn is_patient(&self) -> bool {
         self.patience.as_ref().is_none_or(Patience::lasts)
     }
+
+    fn client(&self) -> Option<Client> {
+        Some((self.patience.as_ref()).map_or(Client::Person, |_| Client::MailServer))
+    }
 }
 
 impl HostService {
     /// For one connection, whose calls must end when its master's own sessions would.
     pub fn under(self, master: Master) -> Self {
-        Self { master, ..self }
+        Self {
+            master,
+            ..self.metered()
+        }
+    }
+
+    /// For one connection, whose large operations go behind others' small ones.
+    pub fn metered(self) -> Self {
+        let meter = Some(Arc::default());
+        Self { meter, ..self }
+    }
+
+    async fn take_turn(&self, request: &Request) -> Result<Option<Turn<'_>>, Refusal> {
+        match &self.meter {
+            Some(meter) => self.host.calls().take_turn(meter, Cost::of(request)).await,
+            None => Ok(None),
+        }
     }
 
     /// A call that is refused once the master's own sessions have ended.
@@ -69,42 +98,55 @@ impl HostService {
             return Ok(());
         };
         // Boxed, or every session's future would have room for it.
-        Box::pin(self.host.call(request)).await.map(drop)
+        Box::pin(self.host.accounts().call(request)).await.map(drop)
     }
 }
 
 impl MailService for HostService {
     async fn admit(&self, account: &Address, is_change: bool) -> Result<Pass, Refusal> {
-        Ok(Box::new(self.host.admit(account, is_change).await?))
+        let meter = self.meter.clone().unwrap_or_default();
+        let pass = self.host.calls().admit(meter, account, is_change);
+        Ok(Box::new(pass.await?))
     }
 
     async fn call(&self, request: Request) -> Result<Reply, Refusal> {
-        let _busy = self.floor.busy();
+        let _turn = self.take_turn(&request).await?;
         // A master is checked before a change and after a read, which may have waited.
-        if matches!(request.operation, Operation::Change(_)) {
+        if let Operation::Change(change) = &request.operation {
             self.check_master().await?;
             let spellings = spellings::new_spellings(&request);
             if !spellings.is_empty() {
                 Box::pin(self.note_spellings(spellings)).await?;
             }
-            return self.host.call_for(request, self).await;
+            if domain_limits::may_add_to_domain(change) {
+                return Box::pin(self.change_within_limits(request)).await;
+            }
+            return self.host.accounts().call_for(request, self).await;
         }
-        let reply = self.host.call_for(request, self).await?;
+        let reply = self.host.accounts().call_for(request, self).await?;
+        self.meter.iter().for_each(|it| it.count_reply(&reply));
         self.check_master().await.map(|()| reply)
     }
 
     async fn call_for(&self, request: Request, caller: &mut impl Caller) -> Result<Reply, Refusal> {
-        let _busy = self.floor.busy();
+        let _turn = self.take_turn(&request).await?;
         self.check_master().await?;
-        self.host.call_for(request, HostCaller(caller)).await
+        self.host
+            .accounts()
+            .call_for(request, HostCaller(caller))
+            .await
     }
 
     async fn unix_seconds(&self) -> Option<u64> {
-        self.host.await_agreed_unix_seconds().await
+        self.host.node().await_agreed_unix_seconds().await
     }
 
     fn level(&self) -> u64 {
-        self.host.level()
+        self.host.node().level()
+    }
+
+    fn may_have_cold_mail(&self) -> bool {
+        self.host.cold().mail().is_some() && self.level() >= candor_mail::COLD_LEVEL
     }
 
     async fn require_no_undone_lockout(
@@ -112,11 +154,23 @@ impl MailService for HostService {
         account: &Address,
         incarnation: Option<Incarnation>,
     ) -> Result<(), Refusal> {
-        Box::pin(self.host.require_no_undone_lockout(account, incarnation)).await
+        Box::pin(
+            self.host
+                .order_notes()
+                .require_no_undone_lockout(account, incarnation),
+        )
+        .await
     }
 
     async fn raise_validities(&self, account: &Address) -> Result<(), Refusal> {
-        Box::pin(self.host.raise_validities(account)).await
+        Box::pin(self.host.accounts().raise_validities(account)).await
+    }
+
+    fn in_background(&self) -> Self {
+        Self {
+            meter: Some(Arc::new(Meter::in_background())),
+            ..self.clone()
+        }
     }
 
     fn with_patience(&self, patience: Patience) -> Self {
@@ -132,8 +186,9 @@ impl Push for HostService {
 
     fn lookout(&self, account: &Address) -> HostLookout {
         HostLookout {
-            account: self.host.lookout(account),
-            master: (self.master_check()).map(|it| Box::new((self.host.lookout(&it.account), it))),
+            account: self.host.calls().lookout(account),
+            master: (self.master_check())
+                .map(|it| Box::new((self.host.calls().lookout(&it.account), it))),
         }
     }
 }

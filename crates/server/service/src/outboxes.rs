@@ -1,5 +1,6 @@
 //! Sends the redirects that wait in the databases that are active on this node.
 
+use candor_cluster::LoginTarget;
 use candor_mail::{Answer, Operation, Query};
 use candor_protocol::filter::{Retries, Settings};
 
@@ -8,18 +9,27 @@ use crate::HostService;
 pub async fn send_due_redirects(service: HostService, settings: Settings) {
     let (host, retries) = (&service.host, Retries::new(service.clone(), settings));
     loop {
-        for database in host.await_due_redirects().await {
-            let (now, mut after) = (host.agreed_unix_seconds(), None);
+        for database in host.copies().await_due_redirects().await {
+            let (now, mut after) = (host.node().agreed_unix_seconds(), None);
             while let Some(unix_seconds) = now {
                 let query = Operation::Query(Query::DueRedirects {
                     unix_seconds,
                     after,
                 });
-                let Ok(Answer::DueRedirects(due)) = host.ask_database(database, query).await else {
+                let Ok(Answer::DueRedirects(due)) =
+                    host.calls().ask_database(database, query).await
+                else {
                     break;
                 };
                 after = due.last().cloned();
-                for redirect in due {
+                // What an intruder may have queued stays due. It goes to INBOX if `confirm-accounts` suspends the account.
+                let Ok(undone) = host.order_notes().unconfirmed_orders(database).await else {
+                    break;
+                };
+                for redirect in due
+                    .into_iter()
+                    .filter(|it| !undone.bars_login(it.account.as_str(), LoginTarget::Older))
+                {
                     retries.begin(redirect).await;
                 }
                 if after.is_none() {

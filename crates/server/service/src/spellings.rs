@@ -40,7 +40,7 @@ impl HostService {
                 operation: Operation::Change(swap),
                 watch: None,
             };
-            match self.host.call_for(request, self).await {
+            match self.host.accounts().call_for(request, self).await {
                 // Another spelling's note is there.
                 Err(Refusal::Invalid(_)) => {}
                 noted => return noted.map(drop),

@@ -3,6 +3,7 @@
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use rustls::ServerConfig;
@@ -74,7 +75,8 @@ impl Acceptor {
         }
     }
 
-    /// While `is_hurried` says so, a handshake that is not quick is given up.
+    /// While `is_hurried` says so, a handshake that has waited long for a thread is given up. One that
+    /// has begun is finished, since its work is done and its client would only ask for it again.
     pub fn hurried_when(self, is_hurried: impl Fn() -> bool + Send + Sync + 'static) -> Self {
         let is_hurried = Arc::new(is_hurried);
         Self { is_hurried, ..self }
@@ -93,10 +95,12 @@ impl Acceptor {
             Some(keys) => tickets::for_one_connection(&(self.config)(), keys),
             None => (self.config)(),
         };
-        let mut handshake = pin!(self.handshakes.accept(config, stream));
+        let has_begun = Arc::new(AtomicBool::new(false));
+        let mut handshake = pin!(self.handshakes.accept(config, stream, has_begun.clone()));
         loop {
             match timeout(HURRIED_TIME_LIMIT, &mut handshake).await {
                 Ok(result) => return result,
+                Err(_) if has_begun.load(Relaxed) => return handshake.await,
                 Err(elapsed) if (self.is_hurried)() => return Err(elapsed.into()),
                 Err(_) => {}
             }

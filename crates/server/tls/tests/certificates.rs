@@ -3,11 +3,15 @@
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::PathBuf;
+use std::pin::Pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
+use std::task::{Context, Poll};
 use std::time::{Duration, SystemTime};
 
 use candor_tls::{Acceptor, Authority, Connector, Issued, PairFiles, Reloaded};
 use tempfile::TempDir;
-use tokio::io::{AsyncReadExt, duplex};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadBuf, duplex};
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
@@ -150,4 +154,52 @@ fn an_authority_with_the_wrong_key_issues_nothing() {
     let site = Site::new();
     fs::copy(&site.own.key, &site.ca.key).unwrap();
     assert!(Authority::load(&site.ca).is_err());
+}
+
+#[tokio::test]
+async fn a_hurried_node_finishes_a_handshake_that_it_has_answered() {
+    let (site, is_hurried) = (Site::new(), Arc::new(AtomicBool::new(false)));
+    let asked = is_hurried.clone();
+    let acceptor = site.acceptor().hurried_when(move || asked.load(Relaxed));
+    let connector = Connector::load(site.ca.certificate.clone(), None).unwrap();
+    let ((client, mut near), (mut far, server)) = (duplex(1 << 16), duplex(1 << 16));
+    tokio::spawn(async move {
+        let mut hello = [0; 1 << 14];
+        let length = near.read(&mut hello).await?;
+        far.write_all(&hello[..length]).await?;
+        near.write_u8(far.read_u8().await?).await?;
+        is_hurried.store(true, Relaxed);
+        tokio::time::sleep(Duration::from_millis(600)).await;
+        tokio::io::copy_bidirectional(&mut near, &mut far).await
+    });
+    tokio::try_join!(
+        connector.connect("first.test", client),
+        acceptor.accept(server)
+    )
+    .unwrap();
+}
+
+/// Says when it is read, and then holds up that thread until its sender is dropped.
+struct Obstacle(Arc<AtomicBool>, mpsc::Receiver<()>);
+
+impl AsyncRead for Obstacle {
+    fn poll_read(self: Pin<&mut Self>, _: &mut Context, _: &mut ReadBuf) -> Poll<io::Result<()>> {
+        self.0.store(true, Relaxed);
+        _ = self.1.recv();
+        Poll::Ready(Ok(()))
+    }
+}
+
+#[tokio::test]
+async fn a_hurried_node_gives_up_a_handshake_that_waits_for_a_thread() {
+    let (site, is_held_up) = (Site::new(), Arc::new(AtomicBool::new(false)));
+    let (acceptor, (_release, released)) = (site.acceptor(), mpsc::channel());
+    let hurried = acceptor.clone().hurried_when(|| true);
+    let obstacle = tokio::io::join(Obstacle(is_held_up.clone(), released), tokio::io::sink());
+    tokio::spawn(async move { acceptor.accept(obstacle).await.map(drop) });
+    while !is_held_up.load(Relaxed) {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    let error = site.reach(&hurried, "first.test").await.unwrap_err();
+    assert_eq!(error.to_string(), "timed out");
 }

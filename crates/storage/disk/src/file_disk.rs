@@ -190,6 +190,10 @@ impl FileDisk {
             self.expect_log_in_place(file.database)?;
         }
         if create && let Some(parent) = path.parent() {
+            // Another disk may have been mounted there. The copy must open again, which finds that out.
+            if self.files.has_any(file.database) && !parent.try_exists()? {
+                return Err(io::Error::other("its folder has gone while in use"));
+            }
             fs::create_dir_all(parent)?;
         }
         if file.kind == FileKind::Log {

@@ -62,6 +62,10 @@ impl OpenFiles {
         self.0.read().get(&file).filter(|open| fits(open)).cloned()
     }
 
+    pub fn has_any(&self, database: DatabaseId) -> bool {
+        self.0.read().keys().any(|it| it.database == database)
+    }
+
     pub fn close_one(&self, file: FileId) {
         let closing = self.0.write().remove(&file);
         drop(closing);

@@ -11,7 +11,7 @@ pub struct DiskSpace {
 
 impl DiskSpace {
     /// Of the file system that holds `folder`, or that will hold it once it is made.
-    pub(crate) fn of_folder(folder: &Path) -> Option<Self> {
+    pub fn of_folder(folder: &Path) -> Option<Self> {
         let existing = folder.ancestors().find(|folder| folder.exists())?;
         let about = rustix::fs::statvfs(existing).ok()?;
         // Some FUSE file systems, and a tmpfs without a limit, report a size of zero.

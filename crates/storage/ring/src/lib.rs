@@ -1,6 +1,6 @@
 //! Disk requests over io_uring, for those that have a [`Shortcut`].
 //!
-//! This crate holds the two unsafe statements of the product. The safe wrappers of io_uring cannot
+//! This crate holds two of the product's unsafe statements. The safe wrappers of io_uring cannot
 //! flag a transfer `RWF_NOWAIT` or `RWF_DSYNC`, and `rustix` cannot set a thread's I/O priority.
 
 mod bell;

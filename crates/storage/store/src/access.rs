@@ -4,7 +4,7 @@
 //! memory it gets an [`Interrupt`], passes it up with `?`, and is run again from the start once the
 //! page is there. An interrupted job's changes are thrown away, so it must have no other effects.
 
-use crate::{PageId, Payload};
+use crate::{Lsn, PageId, Payload};
 
 /// The most pages that one job may touch.
 pub const MAX_JOB_PAGES: usize = 2048;
@@ -32,6 +32,12 @@ pub trait ReadPages {
     /// Says that the page is about to be read. If the job is interrupted, all such pages are
     /// loaded together, and adjacent ones in one disk read.
     fn prefetch(&mut self, page: PageId);
+
+    /// The version that a read would find, if it is known without one and is committed. Within one
+    /// history, a page with the same version has the same bytes.
+    fn version(&self, _page: PageId) -> Option<Lsn> {
+        None
+    }
 }
 
 /// A transaction. It reads its own changes, and they are logged all together or not at all.

@@ -111,6 +111,12 @@ impl Change {
         self
     }
 
+    /// A copy that does not keep its record alive, whatever its size.
+    pub fn copied(mut self) -> Self {
+        self.spans = Bytes::copy_from_slice(&self.spans);
+        self
+    }
+
     pub fn memory_bytes(&self) -> usize {
         size_of::<Self>() + self.spans.len()
     }

@@ -9,7 +9,7 @@ use crate::log::RecordBuilder;
 use crate::page::{self, Stamp};
 use crate::pager::Pager;
 use crate::{Identity, Interrupt, MAX_JOB_PAGES, MAX_PAGES, PAGE_BYTES, PageId, Payload};
-use crate::{Position, ReadPages, VerifiedPage, WritePages};
+use crate::{Lsn, Position, ReadPages, VerifiedPage, WritePages};
 
 const MAX_PREFETCH_PAGES: usize = 128;
 
@@ -127,6 +127,10 @@ impl ReadPages for View<'_> {
         }
         self.hints.push(page);
     }
+
+    fn version(&self, page: PageId) -> Option<Lsn> {
+        (self.newer(page).is_none()).then(|| self.pager.map.version(page))
+    }
 }
 
 struct Draft {
@@ -208,6 +212,10 @@ impl ReadPages for Transaction<'_> {
 
     fn prefetch(&mut self, page: PageId) {
         self.view.prefetch(page);
+    }
+
+    fn version(&self, page: PageId) -> Option<Lsn> {
+        (self.view.version(page)).filter(|_| !self.drafts.contains_key(&page))
     }
 }
 

@@ -36,7 +36,7 @@ pub use envelope::{FORMAT, reseal};
 pub use error::{Damage, Finding, LogError, PageFault, StoreError};
 pub use export::{MapDraft, PageChange};
 pub use ids::{Epoch, Identity, IoId, JobId, LogPoint, Lsn, MAX_PAGES, PageId, Position, ReadId};
-pub use log::{EpochId, Record, Run, SegmentError};
+pub use log::{EpochId, OtherFile, Record, Run, SegmentError};
 pub use map::{MapBuilder, MapImage, MapPart, MapParts};
 pub use outbox::Event;
 pub use page::{PAGE_BYTES, PAYLOAD_BYTES, Payload, VerifiedPage, claimed_version};

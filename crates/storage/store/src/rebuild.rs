@@ -104,12 +104,16 @@ impl Patchwork {
     }
 }
 
+/// Single changes out of records that this copy lacks, by the position of their record.
+pub(crate) type LentChanges = BTreeMap<(Position, PageId), Change>;
+
 /// The newest record goes first, so pages that were written together share one read of it.
 /// It also returns the positions of the records for want of which a page failed.
 pub(crate) async fn rebuild(
     io: &Io,
     config: &Config,
     mut history: BackwardReader,
+    lent: LentChanges,
     pages: Vec<Patchwork>,
 ) -> (Vec<(PageId, Buffer)>, Vec<Position>) {
     let mut waiting = BTreeMap::<Position, Vec<Patchwork>>::new();
@@ -128,7 +132,8 @@ pub(crate) async fn rebuild(
         let changes: BTreeMap<_, _> = changes.map(|change| (change.page, change)).collect();
         for mut page in pages {
             let id = page.wanted.page;
-            let image = match changes.get(&id).filter(|change| change.previous < position) {
+            let change = changes.get(&id).or_else(|| lent.get(&(position, id)));
+            let image = match change.filter(|change| change.previous < position) {
                 Some(change) if change.fresh || change.previous == Lsn::NEVER.position => {
                     page.add_earlier(change);
                     page.over(Buffer::zeroed(PAGE_BYTES))
@@ -149,7 +154,8 @@ pub(crate) async fn rebuild(
                 }
                 None => page.over_bases(),
             };
-            if image.is_none() && record.is_none() && holes.last() != Some(&position) {
+            let is_hole = record.is_none() && change.is_none();
+            if image.is_none() && is_hole && holes.last() != Some(&position) {
                 holes.push(position);
             }
             rebuilt.extend(image.map(|image| (id, image)));

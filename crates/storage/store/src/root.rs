@@ -40,6 +40,10 @@ pub(crate) struct Root {
     /// Unless it is the default, it follows the refill goal.
     #[serde(skip)]
     pub old_log: OldLog,
+    /// The copy leads this epoch, and may have synced its records only [elsewhere](crate::TwinUse::Elsewhere).
+    /// Unless it is zero, it follows all other fields.
+    #[serde(skip)]
+    pub epoch_elsewhere: Epoch,
 }
 
 /// How far the zeroing of old log has come. It is saved so that restarts do not put it off.
@@ -78,6 +82,7 @@ impl Root {
             marks: vec![Position::START],
             refill_goal: Epoch(0),
             old_log: OldLog::default(),
+            epoch_elsewhere: Epoch(0),
         }
     }
 
@@ -123,6 +128,11 @@ impl Root {
     pub async fn write(&self, io: &Io, config: &Config) -> Result<(), DiskError> {
         let file = config.file(FileKind::Root);
         let (bytes, _) = match self.refill_goal {
+            goal if self.epoch_elsewhere > Epoch(0) => {
+                let time = self.old_log.noted_unix_seconds;
+                let fields = (self, goal, self.old_log, time, self.epoch_elsewhere);
+                envelope::encode(&fields, envelope::ROOT, config.identity)
+            }
             goal if self.old_log.noted_unix_seconds > 0 => {
                 let fields = (self, goal, self.old_log, self.old_log.noted_unix_seconds);
                 envelope::encode(&fields, envelope::ROOT, config.identity)
@@ -153,9 +163,11 @@ impl Root {
         if let Ok((root, refill_goal, mut old_log)) = envelope::decode::<(_, _, OldLog)>(whole) {
             let with_time = envelope::decode::<(Self, Epoch, OldLog, u64)>(whole);
             old_log.noted_unix_seconds = with_time.map_or(0, |it| it.3);
+            let with_epoch = envelope::decode::<(Self, Epoch, OldLog, u64, Epoch)>(whole);
             return Ok(Self {
                 refill_goal,
                 old_log,
+                epoch_elsewhere: with_epoch.map_or(Epoch(0), |it| it.4),
                 ..root
             });
         }

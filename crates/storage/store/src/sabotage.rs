@@ -33,6 +33,8 @@ pub enum Sabotage {
     SetAsideAtOnce,
     /// A forced activation leaves UIDVALIDITY as it was.
     KeepUidValidity,
+    /// A migration keeps a UIDVALIDITY that no mark covers, as release 0.4.0 did.
+    KeepHighValidities,
     /// A copy that stops says so once, and its node does not repeat that.
     ClosedSentOnce,
     /// The active begins to drop an acker once the coordinator has answered a read.
@@ -83,6 +85,10 @@ pub enum Sabotage {
     SkipSilentStandIn,
     /// Mail goes on with two disks and no note, however many nodes the cluster has.
     TwoDisksWillDo,
+    /// A commit needs no second site.
+    OneSiteWillDo,
+    /// A read needs no echo from a guarantor.
+    AnyAckerProvesRead,
     /// The record that drops an acker does not say what was committed.
     DropAckerWithoutCommit,
     /// UIDs and MODSEQs go on without a gap, though no trusted copy vouched for the log's end.
@@ -119,10 +125,16 @@ pub enum Sabotage {
     DeleteOnOldRecord,
     /// A copy that has moved is deleted before the others have read their pages.
     DeleteLastSource,
+    /// A copy's files are deleted though another folder has been mounted since they were judged.
+    DeleteInAnyFolder,
+    /// A node's vote leaves out what it knows and has not saved yet.
+    VoteFromDiskAlone,
     /// A new timeline leaves the placement's number as it was, like the release before.
     KeepPlacementNumber,
     /// A reply does not wait for the checkpoint that stands in for a missing twin.
     ReplyWithoutTwin,
+    /// A reply needs no file outside the copies' folders, and no passive writes its twin.
+    OnlyCopiesHaveCommits,
 }
 
 impl Sabotage {
@@ -146,13 +158,12 @@ impl Sabotage {
 #[cfg(feature = "sabotage")]
 mod switches {
     use std::cell::Cell;
-    use std::sync::atomic::{AtomicU64, Ordering};
+    use std::sync::atomic::{AtomicBool, Ordering};
 
     use super::Sabotage;
 
     thread_local!(static ON_THREAD: Cell<Option<Sabotage>> = const { Cell::new(None) });
-    /// One bit for each.
-    static IN_PROCESS: AtomicU64 = AtomicU64::new(0);
+    static IN_PROCESS: [AtomicBool; 256] = [const { AtomicBool::new(false) }; 256];
 
     impl Sabotage {
         pub const NAMES: [(&str, Self); 21] = [
@@ -186,13 +197,12 @@ mod switches {
 
         /// Applies to every thread, for good.
         pub fn set_for_process(self) {
-            IN_PROCESS.fetch_or(1 << self as u8, Ordering::Relaxed);
+            IN_PROCESS[self as usize].store(true, Ordering::Relaxed);
         }
 
         #[inline]
         pub fn is_on(self) -> bool {
-            ON_THREAD.get() == Some(self)
-                || IN_PROCESS.load(Ordering::Relaxed) & (1 << self as u8) != 0
+            ON_THREAD.get() == Some(self) || IN_PROCESS[self as usize].load(Ordering::Relaxed)
         }
     }
 }

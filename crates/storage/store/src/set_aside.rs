@@ -157,7 +157,8 @@ impl SetAsideCopy {
         let segments: Vec<Segment> = self.segments.of_log().collect();
         let history = BackwardReader::new(start, epochs.clone(), segments, self.in_twin.to_vec());
         let pages = vec![Patchwork::new(stamp, None, usize::MAX)];
-        let (mut images, _) = rebuild::rebuild(io, &self.config, history, pages).await;
+        let (mut images, _) =
+            rebuild::rebuild(io, &self.config, history, Default::default(), pages).await;
         VerifiedPage::check(images.pop()?.1, stamp).ok()
     }
 }

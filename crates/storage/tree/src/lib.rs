@@ -13,8 +13,8 @@ mod step;
 pub mod value;
 
 pub use btree::{
-    Cursor, Deleted, Entry, Finder, Key, KeyRange, MAX_KEY_BYTES, MAX_VALUE_BYTES, Stretch, Tree,
-    join,
+    Cursor, Deleted, Entry, Finder, Key, KeyRange, Leaf, MAX_KEY_BYTES, MAX_VALUE_BYTES, Stretch,
+    Tree, join,
 };
 pub use error::TreeError;
 pub use step::{MAX_STEP, Progress};

@@ -7,6 +7,7 @@ use tokio::sync::watch;
 
 use super::Users;
 use crate::load::UserId;
+use crate::mixes::connections::Pause;
 
 const MAX_RECONNECT_PAUSE_MS: u64 = 10_000;
 
@@ -33,7 +34,7 @@ impl Users {
             };
             match until_wrong.await {
                 Ok(wrong) => return Err(wrong).context(format!("an idler of {}", user.address)),
-                Err(broken) => self.doors.pause_after(broken).await,
+                Err(broken) => self.doors.pause_after(broken, &mut Pause::default()).await,
             }
             told.send_replace(None);
             // Mail apps do not all come back in the same moment.

@@ -57,8 +57,10 @@ impl Cluster {
             is_up: &|peer| is_up[peer.0 as usize] && peer != node,
             is_suspect: &|peer| health.is_suspect(peer),
         };
+        let health = self.process(node).pacer.health();
         let router = &mut self.process(node).router;
-        let acker = router.route.choose_witness(&call, Way::direct(to), links);
+        let acker = (router.route)
+            .choose_witness(&call, Way::direct(to), links, |it| health.distance_to(it));
         let Some(acker) = acker.filter(|_| attempt.relay.is_none()) else {
             let question = Local::Call(attempt, call, Proving::ByActive(None));
             return self.send_question(node, to, attempt, question);

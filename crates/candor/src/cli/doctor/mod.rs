@@ -4,6 +4,7 @@ mod disk;
 mod machine;
 mod network;
 mod settings;
+mod sites;
 
 use std::path::{Path, PathBuf};
 
@@ -90,6 +91,7 @@ async fn check_node(file: &Path, report: &mut Report) -> anyhow::Result<()> {
     let (etcd, peers) = tokio::join!(network::coordinator(&config), network::peers(&config));
     report.add("coordinator", etcd);
     report.add("peers", peers);
+    sites::check(&config, report).await;
     if let Some(keys) = &preflight.oauth_keys {
         let fine = Verdict::Fine("the issuer has given its keys".into());
         report.add("oauth", keys.check().await.map_or(fine, Verdict::Failed));

@@ -37,11 +37,17 @@ pub async fn run(
         name_nodes(&unasked)
     );
     let remote = Remote::new(client, 0);
+    let mut kept = 0;
     for (name, change) in lost.iter().cloned() {
         let change = Operation::Change(change);
         match once_sources_answer(|| remote.ask(address, change.clone())).await {
             Err(Refusal::Unavailable) => {
                 bail!("cannot give up {name}. Most likely {AWAITS_SOURCES}. {START_AFRESH}")
+            }
+            Err(Refusal::Invalid(why)) => {
+                say(format_args!("NOT GIVEN UP: {name}, as {why}"));
+                kept += 1;
+                continue;
             }
             answer => answer.with_context(|| format!("cannot give up {name}; try again"))?,
         };
@@ -51,6 +57,11 @@ pub async fn run(
         true => give_up_redirects(&remote, address).await?,
         false => 0,
     };
+    ensure!(
+        kept == 0,
+        "cannot give up {}. Cold mail whose object is lost stops no delivery, and any mail app can delete it",
+        count(kept, "message")
+    );
     let messages = count(lost.len() as u64 + redirects, "message");
     for _ in 0..LOOKS {
         let answer = remote.ask(address, Operation::Query(Query::Quarantined));

@@ -124,11 +124,11 @@ pub struct Options {
     // journal/bugs/forgotten-migrations-used-uids-again.md.
     #[arg(long)]
     never_served: bool,
-    /// Keep UIDVALIDITYs above 3221225472, though a forced activation or a restore can lower them
-    // Spares mail apps a download of those folders (not measured). Off, since IMAP forbids a value
-    // to fall. Give it if the source's values cannot be changed: journal/validity-marks.md.
+    /// Give a new UIDVALIDITY to each folder whose own is above 3221225472. Mail apps fetch those folders again
+    // Lets such an account migrate. Off, since its apps see the value fall at the cut-over (their
+    // download was not measured). Give it if the source's values cannot be changed: journal/validity-marks.md.
     #[arg(long)]
-    accept_high_validities: bool,
+    renumber_high_validities: bool,
     /// Compare every byte at the end, not only UIDs, flags, dates and sizes
     // Finds bytes that differ at an equal size. Off, since it reads all mail again on both sides;
     // that time was not measured by itself. Give it before the source is given up. See
@@ -357,7 +357,7 @@ impl Migration {
             may_replace: self.options.replace,
             may_delete: self.options.allow_deletions,
             is_vouched_for: self.options.never_served,
-            takes_high_validities: self.options.accept_high_validities,
+            renumbers_high_validities: self.options.renumber_high_validities,
             first_modseq: ModSeq(now.as_millis() as u64),
             progress: &self.progress,
         };

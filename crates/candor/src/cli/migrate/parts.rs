@@ -115,7 +115,12 @@ impl<S: MailService> Parts<S> {
                 }
             }
             AccountPart::HiddenMail => {
-                if let count @ 1.. = self.hidden.len() - kept.count() {
+                let withdrawn = self.hidden.iter().filter(|it| it.id.is_withdrawn()).count();
+                if withdrawn > 0 {
+                    let what = format!("not exported: {withdrawn} that an operator has withdrawn");
+                    note(Fate::Elsewhere, what + "; see `candor hold export`");
+                }
+                if let count @ 1.. = self.hidden.len() - kept.count() - withdrawn {
                     note(
                         Fate::LeftOut,
                         format!("{count} that a migration has hidden; see `candor user hidden`"),

@@ -157,6 +157,7 @@ pub async fn kept_mail(client: &Client, address: Address) -> Result<KeptMail<Imp
 
 fn needs_lost_page(error: &Error) -> bool {
     matches!(error, Error::Refused(Refusal::Invalid(why)) if why == NEEDS_LOST_PAGE)
+        || matches!(error, Error::ObjectLost)
 }
 
 pub(super) fn unless_lost<T>(result: Result<T>) -> Result<Option<T>> {

@@ -1,31 +1,53 @@
-//! Suspending accounts, and their app passwords.
+//! Suspending accounts, ending their sessions, and their app passwords.
 
 use crate::job::{Result, Stop};
 use crate::schema::Listing;
 use crate::{AccessEdit, MAX_APP_NAME_BYTES, MAX_APP_PASSWORDS, Refusal};
 
-/// From this level on, a listing tells suspensions from changes of password.
-pub(crate) const SUSPENSIONS_LEVEL: u64 = 6;
-
 pub(crate) fn edit(
     listing: &mut Listing,
     edit: &AccessEdit,
-    counts_suspensions: bool,
+    has_incidents_level: bool,
 ) -> Result<()> {
     let access = &mut listing.access;
     let passwords = &mut access.app_passwords;
     let invalid = |why: &str| Err(Refusal::Invalid(why.into()).into());
     match edit {
-        AccessEdit::Suspend if access.is_suspended => {}
-        AccessEdit::Suspend => {
+        AccessEdit::Kick
+        | AccessEdit::StopOutbox
+        | AccessEdit::SuspendForDomain
+        | AccessEdit::ResumeForDomain
+            if !has_incidents_level =>
+        {
+            return invalid("run `candor upgrade finish` first");
+        }
+        AccessEdit::Suspend if access.is_suspended => listing.is_suspended_by_domain = false,
+        AccessEdit::SuspendForDomain if access.is_suspended => {}
+        AccessEdit::Suspend | AccessEdit::SuspendForDomain => {
             access.is_suspended = true;
+            listing.is_suspended_by_domain = matches!(edit, AccessEdit::SuspendForDomain);
             let earlier = listing.suspensions;
             listing.end_sessions();
-            if counts_suspensions {
+            if has_incidents_level {
                 listing.suspensions = earlier.saturating_add(1);
+                listing.outbox_stops = listing.outbox_stops.wrapping_add(1);
             }
         }
-        AccessEdit::Resume => access.is_suspended = false,
+        AccessEdit::Kick => {
+            let earlier = [listing.suspensions, listing.kicks];
+            listing.end_sessions();
+            [listing.suspensions, listing.kicks] = earlier.map(|it| it.saturating_add(1));
+        }
+        AccessEdit::StopOutbox => {
+            listing.outbox_stops = listing.outbox_stops.wrapping_add(1);
+            listing.scripts_off = listing.scripts_off.wrapping_add(1);
+        }
+        AccessEdit::ResumeForDomain if access.is_suspended && !listing.is_suspended_by_domain => {
+            return invalid("the operator has suspended this account, and must resume it");
+        }
+        AccessEdit::Resume | AccessEdit::ResumeForDomain => {
+            (access.is_suspended, listing.is_suspended_by_domain) = (false, false);
+        }
         AccessEdit::AddAppPassword(new) => {
             let name = &new.name;
             if !(1..=MAX_APP_NAME_BYTES).contains(&name.len()) || name.contains(char::is_control) {

@@ -7,7 +7,7 @@ use crate::account::directory;
 use crate::account::mailbox::Mailbox;
 use crate::account::{access, disk_space, former, graveyard};
 use crate::folder::folders::id_after;
-use crate::folder::{floor, validity};
+use crate::folder::{floor, skips, validity};
 use crate::job::misses::{Misses, unless_missed};
 use crate::job::stop::unless_damaged;
 use crate::job::{Result, Stop, Time};
@@ -59,6 +59,11 @@ pub(crate) fn create(
                 salts_first_folders: true,
                 password_changes: 0,
                 suspensions: 0,
+                kicks: 0,
+                outbox_stops: 0,
+                scripts_off: 0,
+                withdrawals: 0,
+                is_suspended_by_domain: false,
                 timeline: now.timeline,
                 access: Access::default(),
                 validity_shift: 0,
@@ -151,9 +156,9 @@ pub(crate) fn edit_access(
     address: &Address,
     edit: &AccessEdit,
 ) -> Result<()> {
-    let counts_suspensions = crate::schema::level::allows(pages, access::SUSPENSIONS_LEVEL)?;
+    let has_incidents_level = crate::schema::level::allows(pages, crate::INCIDENTS_LEVEL)?;
     try_edit(pages, address, |listing| {
-        access::edit(listing, edit, counts_suspensions)
+        access::edit(listing, edit, has_incidents_level)
     })
 }
 
@@ -231,13 +236,23 @@ pub(crate) fn delete(
     let last = mailbox.map_or(beyond_lost_header, |it| it.header.last_folder.0);
     // The next account of this name starts above this one's ids and its UIDVALIDITYs.
     let last = listing.count_above_floor(FolderId(last)).0;
-    let validity = listing.validity(UidValidity(last), now.timeline);
+    // It must also pass a forgotten successor, so the skip that is due here outlasts the account.
+    // The count for new accounts adds those steps later that it has not heeded either.
+    let due = mailbox.map_or(0, |it| {
+        (it.arrival.skips(now.skips)).saturating_sub(it.header.folder_skips)
+    });
+    let added_later = (now.skips).saturating_sub(graveyard::heeded_skips(pages)?.unwrap_or(0));
+    let skipped = |steps| {
+        let id = skips::skipped_to(FolderId(last), steps).0;
+        (id, listing.validity(UidValidity(id), now.timeline))
+    };
+    let (id, validity) = skipped(due.saturating_sub(added_later));
     let tree = listing.root.map(Tree::at);
     if let Some(tree) = tree {
         disk_space::release_all(pages, tree)?;
     }
-    graveyard::bury(pages, tree, FolderId(last.max(validity.0)), now.timeline)?;
-    former::remember(pages, address, validity, now.timeline)?;
+    graveyard::bury(pages, tree, FolderId(id.max(validity.0)), now.timeline)?;
+    former::remember(pages, address, skipped(due).1, now.timeline)?;
     directory::delete(pages, address)
 }
 

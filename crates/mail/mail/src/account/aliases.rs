@@ -81,6 +81,17 @@ pub(crate) fn edit(
     match edit {
         NameEdit::SwapAlias { from, to } => swap(pages, address, from, to)?,
         NameEdit::ExpectAliases | NameEdit::SetName { .. } => edit_naming(pages, address, edit)?,
+        &NameEdit::SetNameWithQuota {
+            ref name,
+            version,
+            quota_bytes,
+        } => {
+            if directory::require(pages, address)?.account.quota_bytes != quota_bytes {
+                return Err(changed_meanwhile(address));
+            }
+            let name = name.clone();
+            edit_naming(pages, address, &NameEdit::SetName { name, version })?
+        }
         &NameEdit::Retire { highest } => {
             name_changes::retire(pages, address, highest, now.timeline)?
         }

@@ -15,12 +15,18 @@ pub(crate) const TREE: Tree = Tree::fixed(0);
 impl Listing {
     pub fn end_sessions(&mut self) {
         self.password_changes = self.password_changes.wrapping_add(1);
-        self.suspensions = 0;
+        (self.suspensions, self.kicks) = (0, 0);
     }
 
-    /// Whether nothing but suspensions has ended that login.
-    fn was_only_suspended_since(&self, login: Incarnation) -> bool {
-        (1..=self.suspensions).contains(&self.password_changes.wrapping_sub(login.password_changes))
+    /// The gravest of the reasons for which that login has ended.
+    fn end_of(&self, login: Incarnation) -> Refusal {
+        let endings = self.password_changes.wrapping_sub(login.password_changes);
+        match endings {
+            _ if self.access.is_suspended => Refusal::Suspended,
+            1.. if endings <= self.kicks => Refusal::Kicked,
+            1.. if endings <= self.suspensions => Refusal::Suspended,
+            _ => Refusal::PasswordChanged,
+        }
     }
 
     /// The same in every database that the account has been in.
@@ -72,10 +78,7 @@ pub(crate) fn check_incarnation(
         current if current == meant || current.without_login() == meant => Ok(Some(listing)),
         current if current.timeline != meant.timeline => Err(Refusal::NewTimeline.into()),
         current if current.inbox != meant.inbox => Err(Refusal::NoSuchAccount.into()),
-        _ if listing.access.is_suspended || listing.was_only_suspended_since(meant) => {
-            Err(Refusal::Suspended.into())
-        }
-        _ => Err(Refusal::PasswordChanged.into()),
+        _ => Err(listing.end_of(meant).into()),
     }
 }
 

@@ -211,6 +211,19 @@ pub(crate) fn remember(
     put(pages, address, &mut former)
 }
 
+pub(crate) fn last_quota(
+    pages: &mut dyn ReadPages,
+    address: &Address,
+    was: Incarnation,
+) -> Result<Option<crate::Quota>> {
+    let former = find(pages, address)?.filter(|it| it.has(&was.account_id()));
+    let last = former.ok_or(crate::Refusal::NoSuchAccount)?.account;
+    Ok(last.quota_bytes.map(|limit_bytes| crate::Quota {
+        used_bytes: 0,
+        limit_bytes,
+    }))
+}
+
 /// `locked` stands in for an account whose last passwords are not known.
 pub(crate) fn revive(
     pages: &mut dyn WritePages,

@@ -17,6 +17,7 @@
 //! 31 and 32      see `tails::worklist`
 //! 33             see `returned_pages`
 //! 40 and 41      see `timeline`
+//! 50             see `withdrawal::index`
 //! ```
 
 use candor_store::{Epoch, Interrupt, PageId, ReadPages, WritePages};

@@ -39,6 +39,8 @@ pub(crate) struct Mailbox<'a> {
     pub is_under_legal_hold: bool,
     /// Its listing says that a sweep has seen all of its Trash and Junk.
     pub has_noted_arrivals: bool,
+    pub is_suspended: bool,
+    pub outbox_stops: u32,
 }
 
 impl Header {
@@ -139,6 +141,8 @@ impl<'a> Mailbox<'a> {
             is_beside_rename: false,
             is_under_legal_hold: listing.held_since().is_some(),
             has_noted_arrivals: listing.oldest_arrivals.is_some(),
+            is_suspended: listing.access.is_suspended,
+            outbox_stops: listing.outbox_stops,
         })
     }
 

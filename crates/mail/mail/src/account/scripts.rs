@@ -13,6 +13,7 @@ use crate::{
 };
 
 /// Of an account with neither a quota nor an active script, it reads only the listing.
+/// A suspended account's script does not run, since an intruder's could forward or destroy its mail.
 pub(crate) fn recipient(
     pages: &mut dyn ReadPages,
     address: &Address,
@@ -32,7 +33,7 @@ pub(crate) fn recipient(
     {
         quota = accounts::quota(pages, address)?;
     }
-    if listing.access.has_active_script {
+    if listing.access.has_active_script && !listing.access.is_suspended {
         let mailbox = Mailbox::open_for_delivery(pages, address, Some(&listing))?;
         if let Some(name) = mailbox.scripts(pages)?.active {
             script = Some(records::require(
@@ -58,6 +59,24 @@ pub(crate) fn recipient(
         script,
         namespace: listing.namespace,
     })
+}
+
+/// Whether mail for the address goes to its INBOX as it is. Until the accounts are confirmed, only the
+/// sender's node can tell whether the name is in dispute.
+pub(crate) fn require_plain_recipient(
+    pages: &mut dyn ReadPages,
+    address: &Address,
+    timeline: Epoch,
+) -> Result<()> {
+    let is_plain = super::doubt::are_confirmed(pages, timeline)?
+        && matches!(
+            recipient(pages, address, None, timeline)?,
+            Answer::Recipient { script: None, .. }
+        );
+    match is_plain {
+        true => Ok(()),
+        false => Err(crate::Refusal::NoSuchAccount.into()),
+    }
 }
 
 /// As RFC 5804 has it.

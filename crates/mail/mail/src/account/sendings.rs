@@ -72,6 +72,7 @@ impl Mailbox<'_> {
                 if !is_taken_over && note.cause != Some(cause) {
                     return Ok(Answer::Sending(Sending::Needless));
                 }
+                self.require_not_stopped(pages, id)?;
                 let note = Note {
                     until_unix_seconds: match is_taken_over {
                         true => until_unix_seconds,
@@ -91,6 +92,7 @@ impl Mailbox<'_> {
                 },
                 _,
             ) => {
+                self.require_not_stopped(pages, id)?;
                 let note = Note {
                     until_unix_seconds: unix_seconds.saturating_add(kept_seconds),
                     cause: Some(cause),

@@ -4,10 +4,12 @@ use serde::{Deserialize, Serialize};
 
 pub const MAX_APP_PASSWORDS: usize = 16;
 pub const MAX_APP_NAME_BYTES: usize = 64;
+/// From this level on, a listing counts suspensions, kicks and stops of its outbox.
+pub const INCIDENTS_LEVEL: u64 = 6;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Access {
-    /// It still takes mail.
+    /// It still takes mail, but its scripts neither run nor send.
     pub is_suspended: bool,
     pub app_passwords: Vec<AppPassword>,
     /// It is kept here so that a delivery to an account without one need not look.
@@ -23,7 +25,7 @@ pub struct AppPassword {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum AccessEdit {
-    /// Begins a new [`super::Incarnation`], unless the account is suspended already.
+    /// Begins a new [`super::Incarnation`] and stops the outbox, unless the account is suspended already.
     Suspend,
     Resume,
     AddAppPassword(AppPassword),
@@ -31,4 +33,11 @@ pub enum AccessEdit {
     RevokeAppPassword {
         name: String,
     },
+    /// Begins a new [`super::Incarnation`]. This and all below are `Invalid` below [`INCIDENTS_LEVEL`].
+    Kick,
+    /// Nothing that the account's own scripts have queued so far will be sent.
+    StopOutbox,
+    /// These two are a domain's own. They leave the operator's suspension in force.
+    SuspendForDomain,
+    ResumeForDomain,
 }

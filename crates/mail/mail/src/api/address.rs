@@ -43,6 +43,15 @@ impl Address {
         &self.0
     }
 
+    pub fn domain(&self) -> &str {
+        self.0.rsplit_once('@').map_or("", |it| it.1)
+    }
+
+    /// Some part of an address, spelled as it would be in one.
+    pub fn fold(text: &str) -> String {
+        fold(text)
+    }
+
     /// This must never change: it decides where existing accounts are looked for.
     pub fn slot(&self) -> Slot {
         Slot(twox_hash::XxHash3_64::oneshot(self.0.as_bytes()) as u16)

@@ -254,6 +254,15 @@ pub enum Change {
     Deliver(Box<Delivery>),
     /// For the database, if it is still in that timeline. From level 6 on.
     Timeline(candor_store::Epoch, super::TimelineStep),
+    /// `Done`. From level 6 on.
+    Cold(Box<ColdChange>),
+    /// Each names its answer. From level 6 on.
+    Withdrawal(Box<WithdrawalChange>),
+    /// Like `Append` to INBOX, for a sender that has not looked the address up. Refused with `NoSuchAccount`
+    /// unless it is that of an account with no active script and no other name. From level 6 on.
+    AppendIfPlain {
+        message: NewMessage,
+    },
 }
 
 pub const MAX_UIDL_PART_BYTES: usize = 128 << 10;
@@ -298,6 +307,7 @@ impl Change {
             | Self::GiveUpHidden(_)
             | Self::SetNamespace(_)
             | Self::EditNames(NameEdit::SwapAlias { .. } | NameEdit::SetName { .. })
+            | Self::EditNames(NameEdit::SetNameWithQuota { .. })
             | Self::Expunge { .. } => true,
             // The other steps touch only a closed folder, in which nobody else can save anything.
             Self::Transfer { step, .. } => {
@@ -310,6 +320,7 @@ impl Change {
             Self::NoteSending { step, .. } => matches!(step, SendingStep::Withdraw),
             // A rehash names the hash that it replaces, and a claimed upload can't be abandoned.
             // Nothing is saved under a lost page. A redirect's id names its message.
+            // A withdrawal names UIDs, which its reinstatement does not give again.
             Self::Rehash { .. }
             | Self::AbandonUpload { .. }
             | Self::CreateAccounts(_)
@@ -320,6 +331,8 @@ impl Change {
             | Self::EditNames(NameEdit::RaiseAbove { .. })
             | Self::ConfirmAccounts
             | Self::Timeline(..)
+            | Self::Cold(_)
+            | Self::Withdrawal(_)
             | Self::RaiseLevel { .. }
             | Self::GiveUpAccounts { .. }
             | Self::GiveUpRedirect { .. }
@@ -330,6 +343,7 @@ impl Change {
             | Self::Upload { .. }
             | Self::RenewUpload { .. }
             | Self::Append { .. }
+            | Self::AppendIfPlain { .. }
             | Self::AppendEach { .. }
             | Self::File { .. }
             | Self::Deliver(_)

@@ -31,6 +31,8 @@ pub struct Wish {
     pub fallback: Option<Filing>,
     pub redirects: Vec<Redirect>,
     pub letters: Vec<Letter>,
+    /// The envelopes of both kinds that the site's script wants sent. No suspension stops those.
+    pub site_sendings: Vec<SendingId>,
 }
 
 /// A message that a script has written: a vacation response, or a notification.
@@ -107,6 +109,11 @@ impl Wish {
         }
     }
 
+    /// Of the redirects and the letters.
+    pub fn envelopes(&self) -> impl Iterator<Item = &Redirect> {
+        (self.redirects.iter()).chain(self.letters.iter().map(|it| &it.envelope))
+    }
+
     fn is_only_kept(&self) -> bool {
         let fallback = self.fallback.as_ref().map(Filing::copy_key);
         (self.filings.iter()).all(|it| Some(it.copy_key()) == fallback)
@@ -117,8 +124,7 @@ impl Wish {
         const STRING_BYTES: usize = 48;
         let filings = self.filings.iter().chain(&self.fallback);
         let names = filings.flat_map(|it| it.flags.keywords.iter().chain([&it.folder]));
-        let envelopes = (self.redirects.iter()).chain(self.letters.iter().map(|it| &it.envelope));
-        let strings = names.chain(envelopes.flat_map(|it| [&it.sender, &it.to]));
+        let strings = names.chain(self.envelopes().flat_map(|it| [&it.sender, &it.to]));
         let texts: usize = self.letters.iter().map(|it| it.text.len()).sum();
         texts + strings.map(|it| STRING_BYTES + it.len()).sum::<usize>()
     }

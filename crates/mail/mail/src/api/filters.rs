@@ -63,6 +63,7 @@ pub struct SendingId(pub [u8; 16]);
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum SendingStep {
     /// `Sending`. It must be saved before the relay is given anything.
+    /// The refusal is `Suspended` if the outbox has that sending, and has stopped it.
     Begin {
         /// Names the incoming message, and is the same if that comes again.
         cause: [u8; 16],

@@ -10,6 +10,8 @@ pub const MAX_LEVELS: usize = 64;
 pub(crate) const MAX_NAME_BYTES: usize = 1000;
 /// The most names in one [`crate::Query::Folders`].
 pub const MAX_DESCRIBED: usize = 256;
+/// From this format level on, every node understands [`crate::Query::NamesStarting`].
+pub const NAMES_STARTING_LEVEL: u64 = 6;
 
 /// A name that is a folder's, or is subscribed to, or both.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -50,6 +50,7 @@ pub enum Query {
     },
     /// `Content`: the bytes from `offset` on, at most [`PIECE_BYTES`]. None means the end.
     /// Packed blocks come whole, so it may start earlier, and end later or sooner.
+    /// Of cold mail a database answers `Cold`, and the asker's node makes that `Content`.
     Content {
         folder: FolderId,
         uid: Uid,
@@ -158,4 +159,19 @@ pub enum Query {
     Fits { bytes: u64 },
     /// `Timeline`, with that piece of the undone orders. From level 6 on.
     Timeline { piece: Option<u32> },
+    /// `Names`: at least those that start with this text. Or else `ManyNames`.
+    /// From [`super::NAMES_STARTING_LEVEL`] on.
+    NamesStarting {
+        start: String,
+        with_subscriptions: bool,
+    },
+    /// `Cold`. From level 6 on.
+    Cold(ColdQuery),
+    /// `Scanned`. From level 6 on.
+    Scan(Box<Scan>),
+    /// `Withdrawal`. From level 6 on.
+    Withdrawal(Box<WithdrawalQuery>),
+    /// `Quota`, with nothing used: the one that this deleted account had last, which a revival gives it.
+    /// The refusal is `NoSuchAccount` if the address has forgotten it. From level 6 on.
+    LastQuota(super::Incarnation),
 }

@@ -151,6 +151,10 @@ pub enum Answer {
     Fits(Option<bool>),
     Delivered(super::Delivered),
     Timeline(super::TimelineReport),
+    Cold(Box<ColdAnswer>),
+    Scanned(Box<Scanned>),
+    Withdrawal(Box<WithdrawalAnswer>),
+    Indexed(u32),
 }
 
 /// All that POP3 lists of a message.
@@ -340,6 +344,12 @@ pub enum Refusal {
     /// receipt, so it holds for every sending.
     #[error("the mailbox was too busy to begin the change")]
     FoundBusy,
+    /// From the client's own node. Every holder has answered, and none has the right bytes.
+    #[error("no object store can supply a message just now; try again")]
+    ObjectLost,
+    /// From level 6 on.
+    #[error("an administrator has ended the session; log in again")]
+    Kicked,
 }
 
 impl Refusal {
@@ -356,6 +366,7 @@ impl Refusal {
                 | Self::NotBegun
                 | Self::FoundNoRoom
                 | Self::FoundBusy
+                | Self::ObjectLost
                 | Self::Behind
                 | Self::Repairing
                 | Self::Moved { .. }

@@ -11,7 +11,7 @@ pub struct Request {
     /// For requests about a whole database, [`Address::anyone`].
     pub account: Address,
     /// If present and no longer current, the answer is `NoSuchAccount`, `PasswordChanged`,
-    /// `Suspended` or `NewTimeline`.
+    /// `Suspended`, `Kicked` or `NewTimeline`.
     pub incarnation: Option<Incarnation>,
     pub operation: Operation,
     /// Asks for the news of one folder as well, as it is just after the operation.

@@ -92,6 +92,8 @@ pub enum Step {
     /// Like `PutBack`, but it does what [`super::RetentionChange::KeepAgain`] does.
     /// From [`KEEP_AGAIN_LEVEL`].
     KeepAgain { folder: String, message: NewMessage },
+    /// Like `KeepAgain`, for a message that had been withdrawn from that folder. From level 6 on.
+    WithdrawAgain { folder: String, message: NewMessage },
 }
 
 pub const KEEP_AGAIN_LEVEL: u64 = 6;
@@ -198,6 +200,7 @@ impl Step {
             Self::Unhide(ids) | Self::DestroyHidden(ids) => (ids.len(), 0),
             Self::PutBack { message, .. }
             | Self::PutBackAndNote { message, .. }
+            | Self::WithdrawAgain { message, .. }
             | Self::KeepAgain { message, .. } => (1, message.step_bytes()),
             _ => (0, 0),
         }

@@ -46,6 +46,7 @@ impl Database {
         let committing = self.awaiting_commit.iter();
         let committing = committing
             .chain(&self.awaiting_third_party)
+            .chain(&self.awaiting_note)
             .map(|&(_, id)| id);
         let answering = committing.chain(self.awaiting_proof.values().flatten().copied());
         let parked = (self.awaiting_memory.keys().chain(&self.awaiting_quarantine)).copied();
@@ -76,7 +77,7 @@ impl Database {
         let answering = BTreeSet::from_iter(answering);
         check(
             (self.jobs.iter()).all(|(id, job)| job.answer().is_none() || answering.contains(id)),
-            "an answer is held back only for a commit or a proof",
+            "an answer is held back only for a commit, a note or a proof",
         );
         check(
             self.awaiting_quarantine.is_empty() || !self.quarantine.is_loaded(),

@@ -29,31 +29,37 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_WAIT_TO_RUN: Duration = Duration::from_secs(9);
 /// For one mailbox. Each holds a connection of a mail server, and Postfix has 20 for all its mail.
 const MAX_WAITING_DELIVERIES: usize = 8;
+/// A failover's promised time. For so long, a delivery waits for a third disk to turn up.
+const MAX_WAIT_FOR_THIRD_PARTY: Duration = Duration::from_secs(3);
 
 impl Job {
-    /// Whether it waits on behalf of a mail server, which brings refused mail again.
     fn is_waiting_delivery(&self) -> bool {
-        let request = &self.call.request;
-        let is_of_delivery = match &request.operation {
-            Operation::Query(it) => matches!(
-                it,
-                Query::Recipient
-                    | Query::RecipientOfAlias(_)
-                    | Query::Folder { .. }
-                    | Query::Names { .. }
-                    | Query::Seen { .. }
-                    | Query::Fits { .. }
-            ),
-            Operation::Change(it) => matches!(
-                it,
-                Change::Append { .. }
-                    | Change::File { .. }
-                    | Change::Deliver(_)
-                    | Change::Upload { .. }
-            ),
-        };
-        !self.has_run && is_of_delivery && !request.incarnation.is_some_and(|it| it.is_of_login())
+        !self.has_run && is_of_delivery(&self.call.request)
     }
+}
+
+/// Whether it is made on behalf of a mail server, which brings refused mail again.
+fn is_of_delivery(request: &Request) -> bool {
+    let may_be = match &request.operation {
+        Operation::Query(it) => matches!(
+            it,
+            Query::Recipient
+                | Query::RecipientOfAlias(_)
+                | Query::Folder { .. }
+                | Query::Names { .. }
+                | Query::Seen { .. }
+                | Query::Fits { .. }
+        ),
+        Operation::Change(it) => matches!(
+            it,
+            Change::Append { .. }
+                | Change::File { .. }
+                | Change::Deliver(_)
+                | Change::AppendIfPlain { .. }
+                | Change::Upload { .. }
+        ),
+    };
+    may_be && !request.incarnation.is_some_and(|it| it.is_of_login())
 }
 
 /// For a change that has just been answered.
@@ -70,6 +76,22 @@ pub(super) fn has_passed_long_change(
 }
 
 impl Database {
+    pub(super) fn time_lack_of_third_party(&mut self, now: Duration) {
+        let since = self.lacks_third_party_since.unwrap_or(now);
+        self.lacks_third_party_since = self.replica.lacks_third_party().then_some(since);
+    }
+
+    /// For a change that could not be confirmed. The sender of a `NotBegun` keeps trying, and that
+    /// would take a mail server's few connections from the databases that work.
+    pub(super) fn put_off(&self, call: &Call, now: Duration) -> Refusal {
+        let has_lasted = |since| now >= since + MAX_WAIT_FOR_THIRD_PARTY;
+        let is_new_delivery = !call.id.is_retry && is_of_delivery(&call.request);
+        match is_new_delivery && self.lacks_third_party_since.is_some_and(has_lasted) {
+            true => Refusal::Unavailable,
+            false => Refusal::NotBegun,
+        }
+    }
+
     /// If the account's long change has lost its sender, a job of the database's own finishes it.
     pub(super) fn attend_long_change(&mut self, address: Address, now: Duration) {
         let account = address.key();

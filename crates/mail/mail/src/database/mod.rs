@@ -10,7 +10,9 @@ mod late_changes;
 mod leeway;
 mod load;
 mod long_waits;
+mod new_accounts;
 mod packer;
+mod releasing;
 mod reserving;
 mod shares;
 mod sizes;
@@ -41,7 +43,7 @@ use leeway::Leeway;
 use load::{Load, MAX_CALLS};
 pub use shares::NodeShares;
 use shares::Shares;
-use sizes::change_bytes;
+pub use sizes::{change_bytes, reply_bytes};
 pub use slots::HasGrown;
 use stopwatch::Stopwatch;
 use upkeep::Upkeep;
@@ -92,8 +94,10 @@ pub struct Database {
     awaiting_commit: VecDeque<(Position, JobId)>,
     /// Changes that are committed, and whose replies wait for a third disk or a note (I6).
     awaiting_third_party: BTreeSet<(Position, JobId)>,
-    /// Changes whose reservation of UIDVALIDITYs the coordinator has yet to note.
+    lacks_third_party_since: Option<Duration>,
+    /// Jobs whose reservation of UIDVALIDITYs, or new account, the coordinator has yet to note.
     awaiting_note: BTreeSet<(Position, JobId)>,
+    new_accounts: new_accounts::NewAccounts,
     /// One for each uncommitted transaction of a call. It commits even if its call is given up.
     changing: VecDeque<(Position, AccountKey)>,
     awaiting_proof: BTreeMap<Proof, Vec<JobId>>,
@@ -109,6 +113,7 @@ pub struct Database {
     slots: slots::KnownSlots,
     quarantine: Quarantine,
     claims: Claims,
+    leaf_domains: crate::scan::LeafDomains,
     upkeep: Upkeep,
     return_space: bool,
     stride: Stride,
@@ -127,12 +132,15 @@ impl Database {
             leeway: Leeway::default(),
             shares: Shares::default(),
             jobs: BTreeMap::new(),
+            leaf_domains: Default::default(),
             load: Load::default(),
             ready: VecDeque::new(),
             awaiting_memory: BTreeMap::new(),
             awaiting_commit: VecDeque::new(),
             awaiting_third_party: BTreeSet::new(),
+            lacks_third_party_since: None,
             awaiting_note: BTreeSet::new(),
+            new_accounts: Default::default(),
             changing: VecDeque::new(),
             awaiting_proof: BTreeMap::new(),
             unproven: BTreeMap::new(),
@@ -209,6 +217,10 @@ impl Database {
             self.late_changes.forget_sender(node);
             self.give_up_changes_of(node);
         }
+        // That may be the cure, so the next delivery waits again.
+        if matches!(input, Input::PeerUp(_) | Input::CoordinatorBack) {
+            self.lacks_third_party_since = None;
+        }
         self.served.advance(now.monotonic);
         if matches!(input, Input::Patrol) {
             self.replica.set_wall_clock(now.unix_seconds);
@@ -234,7 +246,7 @@ impl Database {
         if self.reattach(ticket, &call) {
             return;
         }
-        if let Some(refusal) = self.refusal_on_arrival(&call.request) {
+        if let Some(refusal) = self.refusal_on_arrival(&call, now.monotonic) {
             return self.outputs.push_back(Output::Reply(ticket, Err(refusal)));
         }
         // Asked for now, the proof travels while the pages are read.
@@ -255,16 +267,24 @@ impl Database {
     }
 
     /// A lockout takes effect even if it cannot be confirmed.
-    fn refusal_on_arrival(&self, request: &crate::Request) -> Option<Refusal> {
+    fn refusal_on_arrival(&self, call: &Call, now: Duration) -> Option<Refusal> {
+        let request = &call.request;
         let can_wait = matches!(&request.operation, Operation::Change(it) if !it.controls_access());
+        // No look-up has shown that the database works. Stored but unconfirmed, it would come again.
+        let is_blind = matches!(
+            &request.operation,
+            Operation::Change(crate::Change::AppendIfPlain { .. })
+        );
         match can_wait && self.replica.lacks_third_party() {
-            true => Some(Refusal::NotBegun),
+            true => Some(self.put_off(call, now)),
+            false if is_blind && self.replica.is_stalled() => Some(Refusal::NotBegun),
             false => (!self.load.has_room_for(request)).then_some(Refusal::Unavailable),
         }
     }
 
     pub fn poll(&mut self, now: Clock) -> Option<Output> {
         self.served.advance(now.monotonic);
+        self.time_lack_of_third_party(now.monotonic);
         loop {
             // All that is ready runs first, so that it shares one write and one message.
             while let Some(id) = self.next_ready(now.monotonic) {
@@ -318,6 +338,7 @@ impl Database {
         self.slots.restart();
         self.awaiting_commit.clear();
         self.awaiting_third_party.clear();
+        self.new_accounts = Default::default();
         self.changing.clear();
         self.awaiting_proof.clear();
         self.claims = Claims::default();
@@ -350,6 +371,7 @@ impl Database {
         while let Some((_, id)) = self.absent_readers.pop_front_if(|it| now >= it.0) {
             self.replica.abandon(id);
         }
+        self.wake_creations();
         self.refuse_stale_changes(now);
         self.answer_long_waits(now);
         self.answer_those_behind(now);
@@ -387,39 +409,6 @@ impl Database {
             if is_attended {
                 self.outputs.push_back(Output::Reply(job.ticket, result));
             }
-        }
-    }
-
-    fn release(&mut self) {
-        let applied = self.replica.store().applied().position;
-        self.claims.forget_up_to(applied);
-        while let Some((_, id)) = self
-            .awaiting_commit
-            .pop_front_if(|(end, _)| *end <= applied)
-        {
-            self.ready.push_back(id);
-        }
-        while let Some(&(end, id)) = self.awaiting_third_party.first()
-            && end <= self.replica.secured()
-        {
-            self.awaiting_third_party.pop_first();
-            self.ready.push_back(id);
-        }
-        self.release_noted();
-        while let Some((_, account)) = self.changing.pop_front_if(|(end, _)| *end <= applied) {
-            self.outputs.push_back(Output::Changed(account));
-        }
-        while let Some(first) = self.awaiting_proof.first_entry()
-            && self.replica.is_proven(*first.key())
-        {
-            self.ready.extend(first.remove());
-        }
-        let mut waiting = self.awaiting_memory.iter();
-        if !self.load.is_full_of_replies()
-            && let Some((&id, _)) = waiting.find(|(_, it)| self.load.has_room_for_reply(**it))
-        {
-            self.awaiting_memory.remove(&id);
-            self.ready.push_back(id);
         }
     }
 

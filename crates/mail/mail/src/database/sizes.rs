@@ -1,8 +1,8 @@
-//! What a call and its reply count for against the database's limits on memory.
+//! What a call and its reply count for against the database's limits on memory, and in its sender's scheduler.
 
 use crate::{Answer, Change, Reply};
 
-pub(super) fn change_bytes(change: &Change) -> usize {
+pub fn change_bytes(change: &Change) -> usize {
     match change {
         Change::Upload { piece, .. } => piece.len(),
         Change::AppendBatch { batch, .. } => {
@@ -12,6 +12,7 @@ pub(super) fn change_bytes(change: &Change) -> usize {
         }
         Change::EditScripts(crate::ScriptEdit::Put { source, .. }) => source.len(),
         Change::Append { message, .. }
+        | Change::AppendIfPlain { message }
         | Change::File { message, .. }
         | Change::EditOutbox {
             step: crate::OutboxStep::Return { notice: message },
@@ -35,7 +36,7 @@ pub(super) fn change_bytes(change: &Change) -> usize {
     }
 }
 
-pub(super) fn reply_bytes(reply: &Reply) -> usize {
+pub fn reply_bytes(reply: &Reply) -> usize {
     match &reply.answer {
         Answer::Content(content) => content.bytes.len(),
         Answer::Script(Ok(source))
@@ -47,6 +48,14 @@ pub(super) fn reply_bytes(reply: &Reply) -> usize {
             script: Some(source),
             ..
         } => source.len(),
+        Answer::Cold(answer) => match &**answer {
+            crate::ColdAnswer::Movable { piece, .. } => piece.len(),
+            crate::ColdAnswer::Bodies { bodies, .. } => size_of_val(&bodies[..]),
+            _ => 0,
+        },
+        Answer::Scanned(scanned) => (scanned.found.iter())
+            .map(|it| size_of_val(it) + it.first_address.as_str().len())
+            .sum(),
         Answer::Exported(found) => found.bytes(),
         Answer::Sizes { sizes, .. } => size_of_val(&sizes[..]),
         Answer::EmailIds { ids, .. } => size_of_val(&ids[..]),

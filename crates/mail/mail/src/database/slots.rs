@@ -82,9 +82,9 @@ impl KnownSlots {
     fn judge(&self, request: &Request, now: Tenure) -> Verdict {
         let lists_own_accounts = matches!(
             request.operation,
-            Operation::Query(Query::Export(
-                Export::Served { .. } | Export::Directory { .. }
-            ))
+            Operation::Query(
+                Query::Export(Export::Served { .. } | Export::Directory { .. }) | Query::Scan(_)
+            )
         );
         let table = match &self.table {
             None if self.read_with == Some(false) => return Verdict::Served,

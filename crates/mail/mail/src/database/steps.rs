@@ -49,6 +49,9 @@ impl Database {
         if self.upkeep.has_job(id) {
             return self.run_upkeep(id, now);
         }
+        if self.awaits_note_of_creation(id, now.monotonic) {
+            return;
+        }
         if self.jobs.get(&id).and_then(Job::answer).is_some() {
             return self.answer(id);
         }
@@ -137,6 +140,13 @@ impl Database {
         if let crate::Query::MissingCommits(commits) = query {
             let reply = crate::account::doubt::missing_commits(self.replica.store(), commits);
             return Some(Ok(Stage::Answered(Ok(reply).into())));
+        }
+        if let crate::Query::Scan(scan) = query {
+            return Some(self.replica.read(attempt.id, |pages| {
+                let scanned = crate::scan::answer(pages, scan, &mut self.leaf_domains)?;
+                let reply = crate::Reply::new(crate::Answer::Scanned(scanned.into()), None);
+                Ok(Stage::Answered(Ok(reply).into()))
+            }));
         }
         let (timeline, skips) = (attempt.time.timeline, attempt.time.skips);
         Some(self.replica.read(attempt.id, |pages| {
@@ -341,6 +351,7 @@ impl Database {
         }
         self.upkeep.wants_tidying = true;
         self.late_changes.note_record(&job.call, end);
+        (self.new_accounts).note_record(&job.call.request, end, attempt.time);
         match operation {
             Operation::Change(Change::DeleteAccount) if matches!(job.answer(), Some(Ok(_))) => {
                 self.quarantine.note_deletion(account);
@@ -430,6 +441,7 @@ fn frees_mail(change: &Change) -> bool {
             | Change::DeleteFolder { .. }
             | Change::DeleteAccount
             | Change::AbandonUpload { .. }
+            | Change::Cold(_)
             | Change::Transfer {
                 step: Step::Delete { .. } | Step::DestroyHidden(_),
                 ..

@@ -122,6 +122,7 @@ impl Database {
         self.upkeep.eraser = old.eraser.after_change_of_role();
         self.upkeep.is_active = self.epoch.is_some();
         self.awaiting_quarantine.clear();
+        self.leaf_domains = Default::default();
         self.quarantine = Quarantine::default();
         if self.epoch.is_some() {
             self.upkeep.wants_tidying = true;

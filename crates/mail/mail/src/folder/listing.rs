@@ -1,4 +1,4 @@
-//! All of an account's names at once, with the special uses of its folders.
+//! An account's names, as they are at one moment, with the special uses of its folders.
 
 use candor_store::ReadPages;
 
@@ -6,7 +6,7 @@ use crate::account::mailbox::Mailbox;
 use crate::folder::names::MAX_NAMES;
 use crate::job::{Result, Stop, Stride};
 use crate::schema::keys::NameList;
-use crate::schema::{Named, records};
+use crate::schema::{Named, Tally, records};
 use crate::{Answer, ListedName, Uses};
 
 /// What the common mail apps call the folders that they create without saying what they are for.
@@ -52,6 +52,47 @@ impl Mailbox<'_> {
         Ok(Answer::Names(names))
     }
 
+    /// Reads only the names with that start where it can, and otherwise all.
+    pub fn list_starting(
+        &self,
+        pages: &mut dyn ReadPages,
+        start: &str,
+        with_subscriptions: bool,
+    ) -> Result<Answer> {
+        if !self.has_many_names() {
+            return Ok(Answer::Names(self.list_names(pages, with_subscriptions)?));
+        }
+        // Half way through a rename, the keys do not say what the names are.
+        if self.renaming(pages)?.is_some() {
+            return Ok(Answer::ManyNames);
+        }
+        let (tree, mut read) = (self.tree()?, Tally::default());
+        let (mut folders, mut subscriptions) = (Vec::new(), Vec::new());
+        let lists = [NameList::Folders, NameList::Subscriptions];
+        for list in lists.into_iter().take(1 + usize::from(with_subscriptions)) {
+            let mut cursor = tree.forward(list.starting(start));
+            while let Some((key, value)) = cursor.next(pages)? {
+                read.names += 1;
+                read.bytes += key.len() as u64;
+                if read.is_large() {
+                    return Ok(Answer::ManyNames);
+                }
+                match list {
+                    NameList::Subscriptions => subscriptions.push(key.to_vec()),
+                    NameList::Folders => {
+                        let folder = records::decode::<Named>(key, value)?;
+                        // Whether it gets its usual use depends on all the other folders.
+                        if folder.uses == Uses::NONE && has_usual_name(key) {
+                            return Ok(Answer::ManyNames);
+                        }
+                        folders.push((key.to_vec(), folder));
+                    }
+                }
+            }
+        }
+        merge(folders, &subscriptions).map(Answer::Names)
+    }
+
     fn list(
         &self,
         pages: &mut dyn ReadPages,
@@ -88,7 +129,7 @@ impl Mailbox<'_> {
             if with_all_folders
                 || ahead.peek().is_some_and(|it| NameList::place(it) == place)
                 || folder.uses != Uses::NONE
-                || str::from_utf8(place).is_ok_and(|it| Uses::usual_for(it) != Uses::NONE)
+                || has_usual_name(key)
             {
                 folders.push((key.to_vec(), folder));
             }
@@ -101,6 +142,10 @@ impl Mailbox<'_> {
         }
         merge(folders, &subscriptions)
     }
+}
+
+fn has_usual_name(key: &[u8]) -> bool {
+    str::from_utf8(NameList::place(key)).is_ok_and(|it| Uses::usual_for(it) != Uses::NONE)
 }
 
 /// Both come by their keys, in order.

@@ -17,7 +17,7 @@ use crate::job::{Result, Stop, Time};
 use crate::schema::level;
 use crate::{Address, FolderId};
 
-const RESERVING_LEVEL: u64 = 6;
+pub(crate) const RESERVING_LEVEL: u64 = 6;
 
 impl Mailbox<'_> {
     /// The caller saves the mailbox.

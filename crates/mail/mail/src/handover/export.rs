@@ -125,7 +125,7 @@ fn addresses(
 }
 
 /// As many of the slots as the database serves, from the first on.
-fn served(pages: &mut dyn ReadPages, mut slots: SlotRange) -> Result<SlotRange> {
+pub(crate) fn served(pages: &mut dyn ReadPages, mut slots: SlotRange) -> Result<SlotRange> {
     if let Some(table) = super::table::read(pages)? {
         let Some((own, _)) = table.within(slots).take_while(|it| it.1.is_own()).last() else {
             let (slots, state) = table.find(Slot(slots.first));

@@ -113,6 +113,27 @@ fn check_stored(
     if let Some((upload, _)) = stored.uploaded {
         packed += length(&keys::upload(upload))?;
     }
+    if let Some(cooling) = stored.cooling {
+        let whole = (cooling.hot_packed_bytes).saturating_add(cooling.object.bytes);
+        let in_pages = if cooling.is_cold {
+            cooling.hot_packed_bytes
+        } else {
+            whole
+        };
+        ensure!(
+            packed == in_pages,
+            "an object has the rest of its body",
+            id.0
+        );
+        let has_pieces =
+            stored.uploaded.is_some() || stored.tail.as_ref().is_none_or(|it| it.from > 0);
+        ensure!(
+            !(cooling.is_cold && has_pieces),
+            "a cold body has only a tail",
+            id.0
+        );
+        packed = whole;
+    }
     let unpacked = candor_pack::unpacked_bytes(&stored.blocks, packed);
     let found = (
         unpacked.map(|it| it + stored.prefix.len() as u64),

@@ -69,6 +69,8 @@ pub(super) fn check(pages: &mut dyn ReadPages, leaks: Leaks) -> Result<()> {
     let graves = all_keys(pages, graveyard::TREE, KeyRange::all())?;
     trees.extend(graves.iter().filter_map(|key| graveyard::parse(key)));
 
+    trees.extend(crate::withdrawal::index::tree(pages)?);
+
     let mut accounts = Vec::new();
     let mut cursor = directory::TREE.forward(KeyRange::all());
     while let Some((key, value)) = cursor.next(pages)? {

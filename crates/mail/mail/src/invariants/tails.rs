@@ -23,10 +23,14 @@ pub(super) fn check(pages: &mut dyn ReadPages, address: &Address, tree: Tree) ->
     let (mut used, mut users) = (Vec::new(), BTreeMap::<u64, BTreeSet<u64>>::new());
     for key in all_keys(pages, tree, keys::every::stored())? {
         if keys::value_of(&key).is_none()
-            && let Some(tail) = records::require::<StoredMessage>(pages, tree, &key)?.tail
+            && let stored = records::require::<StoredMessage>(pages, tree, &key)?
+            && let is_cold = stored.cold().is_some()
+            && let Some(tail) = stored.tail
         {
             let id = u64::from_be_bytes(keys::parse_id(&key)?);
-            ensure!(id <= stream.packed_through, "no tail is taken twice", id);
+            // A cold message has no page that packing could take.
+            let is_passed = is_cold || id <= stream.packed_through;
+            ensure!(is_passed, "no tail is taken twice", id);
             for page in tail.pages() {
                 users.entry(page).or_default().insert(id);
             }

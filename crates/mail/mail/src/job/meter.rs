@@ -3,7 +3,7 @@
 //! What a message costs depends on where its records lie and on how many keywords it has, so the
 //! pages are counted rather than estimated.
 
-use candor_store::{Interrupt, MAX_JOB_PAGES, PageId, Payload, ReadPages, WritePages};
+use candor_store::{Interrupt, Lsn, MAX_JOB_PAGES, PageId, Payload, ReadPages, WritePages};
 use rustc_hash::FxHashSet;
 
 /// Leaves room for the bitmaps and the news, and for the pages of interrupted attempts.
@@ -34,6 +34,7 @@ pub(crate) struct Meter<'p, Pages: ?Sized> {
     written: FxHashSet<PageId>,
     work: usize,
     stride: Stride,
+    has_limit: bool,
 }
 
 pub(crate) type WriteMeter<'p, 'job> = Meter<'p, dyn WritePages + 'job>;
@@ -50,6 +51,15 @@ impl<'p, Pages: ?Sized> Meter<'p, Pages> {
             written: FxHashSet::default(),
             work: 0,
             stride,
+            has_limit: true,
+        }
+    }
+
+    /// For work whose caller has bounded it in advance.
+    pub fn without_limit(pages: &'p mut Pages) -> Self {
+        Self {
+            has_limit: false,
+            ..Self::new(pages)
         }
     }
 
@@ -66,15 +76,20 @@ impl<'p, Pages: ?Sized> Meter<'p, Pages> {
     }
 
     pub fn is_spent(&self) -> bool {
-        self.work >= self.stride.0
-            || self.touched.len() >= MAX_TOUCHED_PAGES
-            || self.written.len() >= MAX_WRITTEN_PAGES
+        self.has_limit
+            && (self.work >= self.stride.0
+                || self.touched.len() >= MAX_TOUCHED_PAGES
+                || self.written.len() >= MAX_WRITTEN_PAGES)
     }
 
     #[cfg(test)]
     pub fn touched_and_written(&self) -> (usize, usize) {
         let touched = self.touched.union(&self.written).count();
         (touched, self.written.len())
+    }
+
+    pub fn touched_pages(&self) -> usize {
+        self.touched.len()
     }
 
     pub fn has_written(&self) -> bool {
@@ -91,6 +106,10 @@ impl<Pages: ReadPages + ?Sized> ReadPages for Meter<'_, Pages> {
     fn prefetch(&mut self, page: PageId) {
         self.touched.insert(page);
         self.pages.prefetch(page);
+    }
+
+    fn version(&self, page: PageId) -> Option<Lsn> {
+        self.pages.version(page)
     }
 }
 

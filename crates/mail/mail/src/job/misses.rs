@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use candor_store::{Interrupt, PageId, Payload, ReadPages};
+use candor_store::{Interrupt, Lsn, PageId, Payload, ReadPages};
 
 use crate::job::{Result, Stop};
 
@@ -61,5 +61,9 @@ impl ReadPages for Misses<'_> {
 
     fn prefetch(&mut self, page: PageId) {
         self.pages.prefetch(page);
+    }
+
+    fn version(&self, page: PageId) -> Option<Lsn> {
+        self.pages.version(page)
     }
 }

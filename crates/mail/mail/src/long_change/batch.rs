@@ -1,4 +1,4 @@
-//! Adding several messages as one long change.
+//! Adding several messages, as one long change unless they are few and came in one call.
 //!
 //! The first transaction makes every check and claims every upload, so that nothing can refuse the
 //! batch or be reclaimed under it. Each later step copies some messages out of the spool. That
@@ -32,6 +32,16 @@ const MAX_UPLOADS: usize = 1 + (MAX_BATCH_BYTES / MAX_SPOOLED_MESSAGE_BYTES) as 
 /// A batch within both of these takes one step.
 const SMALL_BATCH_BYTES: usize = 256 << 10;
 const WORK_OF_LARGEST_ENTRY: usize = 512;
+const MAX_KEYWORDS_OF_BRIEF_BATCH: usize = 32;
+
+/// Whether a batch that came in one call costs little more than one message of its size. Its bodies go
+/// to fresh pages, of which only their own bytes are logged. Each keyword may touch another page.
+fn is_brief(new: &NewBatch, stride: Stride) -> bool {
+    let keywords = new.messages.iter().flat_map(|it| &it.flags.keywords);
+    new.messages.len() * 4 * CHANGE_WORK <= stride.records()
+        && new.messages.iter().skip(1).all(|it| it.uploaded.is_none())
+        && keywords.count() <= MAX_KEYWORDS_OF_BRIEF_BATCH
+}
 
 impl Batch {
     /// `None` if it has become a long change.
@@ -51,10 +61,13 @@ impl Batch {
             return Err(Stop::Unfinished);
         }
         let (batch, bytes) = Self::claim(pages, &mut mailbox, folder, new)?;
-        if is_at_once {
-            return batch
-                .add_at_once(pages, mailbox, &new.end_of_spool, stride)
-                .map(Some);
+        let is_brief = is_whole && !mailbox.header.has_long_change && is_brief(new, stride);
+        if is_at_once || is_brief {
+            let meter = match is_brief {
+                true => Meter::without_limit(pages),
+                false => Meter::with_stride(pages, stride),
+            };
+            return (batch.add_at_once(meter, mailbox, &new.end_of_spool)).map(Some);
         }
         let (tree, (spool, uploaded)) = (mailbox.tree()?, new.spool);
         uploads::extend(pages, tree, spool, uploaded, &new.end_of_spool, now)?;
@@ -102,20 +115,15 @@ impl Batch {
         Ok((batch, disk_bytes))
     }
 
-    /// Beside another long change. It waits if one step is not enough. Its whole `spool` is in the call.
+    /// It waits if one step is not enough. Its whole `spool` is in the call.
     fn add_at_once(
         &self,
-        pages: &mut dyn WritePages,
+        mut pages: WriteMeter,
         mut mailbox: Mailbox,
         spool: &Bytes,
-        stride: Stride,
     ) -> Result<Answer> {
-        match self.add_some(
-            &mut Meter::with_stride(pages, stride),
-            &mut mailbox,
-            Some(spool),
-        )? {
-            Progress::Done => self.answer(pages, &mailbox),
+        match self.add_some(&mut pages, &mut mailbox, Some(spool))? {
+            Progress::Done => self.answer(&mut pages, &mailbox),
             Progress::More => Err(Stop::Unfinished),
         }
     }

@@ -26,6 +26,7 @@ impl Change {
                     | Self::AppendEach { .. }
                     | Self::File { .. }
                     | Self::Deliver(_)
+                    | Self::AppendIfPlain { .. }
                     | Self::NoteSending { .. }
                     | Self::NoteSeen { .. }
             )
@@ -37,6 +38,7 @@ impl Change {
             Self::Append { .. }
                 | Self::File { .. }
                 | Self::Deliver(_)
+                | Self::AppendIfPlain { .. }
                 | Self::NoteSending { .. }
                 | Self::NoteSeen { .. }
         )
@@ -121,7 +123,12 @@ impl<'a> Mailbox<'a> {
         if change.is_of_delivery() {
             let mailbox = Self::open_for_delivery(pages, address, listing)?;
             // Its answer has the UIDVALIDITY, which the RENAME may yet raise.
-            if let Change::Append { folder, .. } = change
+            let folder = match change {
+                Change::Append { folder, .. } => Some(&**folder),
+                Change::AppendIfPlain { .. } => Some(crate::INBOX),
+                _ => None,
+            };
+            if let Some(folder) = folder
                 && (mailbox.renaming(pages)?).is_some_and(|it| it.concerns(folder))
             {
                 return Err(Stop::Unfinished);

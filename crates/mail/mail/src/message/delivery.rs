@@ -49,7 +49,7 @@ impl Mailbox<'_> {
             let choices = self.choose(pages, delivery, message)?;
             let mut redirects = Vec::new();
             for wish in delivery.accepted(&choices) {
-                let outgoing = |it| Outgoing::due_now(it, wish.fallback.as_ref(), now);
+                let outgoing = |it| Outgoing::due_now(it, wish, now);
                 redirects.extend(wish.redirects.iter().map(outgoing));
             }
             // Of two with one id the first is queued, and it must be the one that keeps the message.
@@ -59,8 +59,10 @@ impl Mailbox<'_> {
             delivered = Delivered { choices, uids };
         }
         let accepted = Vec::from_iter(delivery.accepted(&delivered.choices));
-        for letter in accepted.iter().flat_map(|it| &it.letters) {
-            self.queue_letter(pages, letter, now)?;
+        for wish in &accepted {
+            for letter in &wish.letters {
+                self.queue_letter(pages, letter, wish, now)?;
+            }
         }
         if accepted.len() == delivery.wishes.len() {
             for note in delivery.seen.iter().take(MAX_SEEN_NOTES) {

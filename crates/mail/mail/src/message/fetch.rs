@@ -9,9 +9,9 @@ use crate::folder::rows::Rows;
 use crate::job::meter::Meter;
 use crate::job::misses::{Misses, unless_missed};
 use crate::job::{Result, Stop};
-use crate::message::stored;
+use crate::message::stored::{self, Content};
 use crate::schema::{Entry, keys, records};
-use crate::{Answer, FolderId, Message, ModSeq, PIECE_BYTES, Packed, Refusal, Uid, UidSet};
+use crate::{Answer, FolderId, Message, ModSeq, PIECE_BYTES, Refusal, Uid, UidSet};
 
 const LIKELY_MOST_MESSAGES: u64 = 256;
 const MAX_SCANNED_ENTRIES: usize = 256;
@@ -90,7 +90,20 @@ impl Mailbox<'_> {
         uid: Uid,
         offset: u64,
         length: u64,
-    ) -> Result<Packed> {
+    ) -> Result<Content> {
+        let entry = self.entry_for_content(pages, folder, uid)?;
+        let piece = PIECE_BYTES as u64;
+        let end = offset.saturating_add(length.min(piece));
+        stored::content(pages, self.tree()?, &entry, offset..end, piece)
+    }
+
+    /// Its flags may be out of date.
+    pub fn entry_for_content(
+        &self,
+        pages: &mut dyn ReadPages,
+        folder: FolderId,
+        uid: Uid,
+    ) -> Result<Entry> {
         self.require_unheld(folder)?;
         let entry = match self.tree {
             Some(tree) => records::get(pages, tree, &keys::entry(folder, uid))?,
@@ -100,9 +113,7 @@ impl Mailbox<'_> {
             self.folder(pages, folder)?;
             return Err(Refusal::NoSuchMessage.into());
         };
-        let piece = PIECE_BYTES as u64;
-        let end = offset.saturating_add(length.min(piece));
-        stored::content(pages, self.tree()?, &entry, offset..end, piece)
+        Ok(entry)
     }
 
     /// The first of `uids` that exist, found without the folder's marks, and the UID to go on from.
@@ -138,7 +149,7 @@ impl Mailbox<'_> {
             false => Some(Bytes::new()),
         };
         let bytes = wanted.content_bytes(&entry);
-        let content = unless_missed(stored::content(pages, tree, &entry, 0..bytes, bytes))?;
+        let content = unless_missed(stored::start(pages, tree, &entry, bytes))?;
         Ok(structure.zip(content).map(|(structure, content)| Message {
             uid,
             modseq: entry.modseq,

@@ -3,6 +3,7 @@
 pub(crate) mod adjacent;
 pub(crate) mod append;
 mod columns;
+pub(crate) mod cooling;
 pub(crate) mod copies;
 mod delivery;
 pub(crate) mod fetch;

@@ -14,8 +14,8 @@ use crate::job::{Result, Stop};
 use crate::message::copies::{self, Counted};
 use crate::message::uploads;
 use crate::schema::keys::{self, Part};
-use crate::schema::{Entry, StoredId, StoredMessage, records};
-use crate::{MAX_PREFIX_BYTES, NewMessage, tails};
+use crate::schema::{Cooling, Entry, StoredId, StoredMessage, records};
+use crate::{Answer, ColdAnswer, ColdPiece, MAX_PREFIX_BYTES, NewMessage, ObjectRange, tails};
 
 pub(crate) fn create(
     pages: &mut dyn WritePages,
@@ -32,6 +32,7 @@ pub(crate) fn create(
         uploaded: message.uploaded,
         blocks: message.blocks.clone(),
         tail: None,
+        cooling: None,
     };
     records::insert(pages, tree, &keys::stored(id, Part::Record), &stored)?;
     let key = keys::stored(id, Part::Structure);
@@ -93,51 +94,162 @@ pub(crate) fn structure(
     Ok(out.into())
 }
 
+/// Some of a message. All of its bytes are read as this, so no reader can overlook cold mail.
+#[must_use]
+pub(crate) enum Content {
+    Hot(Packed),
+    Cold(ColdPiece),
+}
+
+impl From<Content> for Answer {
+    fn from(content: Content) -> Self {
+        match content {
+            Content::Hot(packed) => Self::Content(packed),
+            Content::Cold(piece) => Self::Cold(Box::new(ColdAnswer::Piece(piece))),
+        }
+    }
+}
+
 /// The packed bytes that hold the part of the message in `wanted`, or the first `most_bytes` of them.
+/// What begins in the hot start of a cold message ends with that.
 pub(crate) fn content(
     pages: &mut dyn ReadPages,
     tree: Tree,
     entry: &Entry,
     wanted: Range<u64>,
     most_bytes: u64,
-) -> Result<Packed> {
-    let wanted = wanted.start..wanted.end.min(entry.bytes);
+) -> Result<Content> {
+    let mut wanted = wanted.start..wanted.end.min(entry.bytes);
     if wanted.is_empty() {
-        return Ok(Packed::default());
+        return Ok(Content::Hot(Packed::default()));
     }
-    let stored: StoredMessage =
-        records::require(pages, tree, &keys::stored(entry.stored, Part::Record))?;
-    if stored.prefix.len() > MAX_PREFIX_BYTES {
-        return Err(Stop::broken("a message's prefix is too long"));
+    let stored = record_of(pages, tree, entry)?;
+    let prefix_bytes = stored.prefix.len() as u64;
+    if let Some(cold) = stored.cold() {
+        let hot_end = prefix_bytes.saturating_add(cold.hot_bytes);
+        if wanted.start >= hot_end {
+            return cold_piece(&stored, cold, wanted, most_bytes).map(Content::Cold);
+        }
+        wanted.end = wanted.end.min(hot_end);
     }
-    let prefix = iter::once(Block::plain(stored.prefix.len() as u16));
-    let span = Span::covering(prefix.chain(stored.blocks), wanted, most_bytes);
-    let within = |start: u64, end: u64| {
-        let place = |offset: u64| offset.min(end).saturating_sub(start);
-        place(span.packed.start)..place(span.packed.end)
-    };
+    let span = span_of(&stored, wanted, most_bytes);
     let mut out = Vec::with_capacity((span.packed.end - span.packed.start) as usize);
-    let mut start = stored.prefix.len() as u64;
-    let part = within(0, start);
+    let part = within(&span.packed, 0, prefix_bytes);
     out.extend_from_slice(&stored.prefix[part.start as usize..part.end as usize]);
-    if let Some((upload, bytes)) = stored.uploaded {
-        let (key, end) = (keys::upload(upload), start.saturating_add(bytes));
-        read_value(pages, Value::new(tree, &key), within(start, end), &mut out)?;
-        start = end;
-    }
-    let key = keys::stored(entry.stored, Part::LastPiece);
-    let end = (stored.tail.as_ref()).map_or(u64::MAX, |tail| start.saturating_add(tail.from));
-    let own = read_value(pages, Value::new(tree, &key), within(start, end), &mut out);
-    // If those pages are not in memory, the tail's are loaded beside them.
-    let shared = (stored.tail.as_ref()).map_or(Ok(()), |tail| {
-        tails::read(pages, tree, tail, within(end, u64::MAX), &mut out)
-    });
-    own.and(shared)?;
-    Ok(Packed {
+    let rest = within(&span.packed, prefix_bytes, u64::MAX);
+    read_packed(pages, tree, (entry.stored, &stored), rest, &mut out)?;
+    Ok(Content::Hot(Packed {
         offset: span.offset,
         blocks: span.blocks,
         bytes: out.into(),
+    }))
+}
+
+/// At most so much of the message's start. It needs no object.
+pub(crate) fn start(
+    pages: &mut dyn ReadPages,
+    tree: Tree,
+    entry: &Entry,
+    bytes: u64,
+) -> Result<Packed> {
+    match content(pages, tree, entry, 0..bytes, bytes)? {
+        Content::Hot(packed) => Ok(packed),
+        Content::Cold(_) => Err(Stop::broken("a cold message has no hot start")),
+    }
+}
+
+/// All that a reader of `wanted` will need of an object.
+pub(super) fn cold_range(
+    pages: &mut dyn ReadPages,
+    tree: Tree,
+    entry: &Entry,
+    wanted: Range<u64>,
+) -> Result<Option<ObjectRange>> {
+    let stored = record_of(pages, tree, entry)?;
+    let Some(cold) = stored.cold() else {
+        return Ok(None);
+    };
+    let hot_end = (stored.prefix.len() as u64).saturating_add(cold.hot_bytes);
+    match wanted.start.max(hot_end)..wanted.end.min(entry.bytes) {
+        wanted if wanted.is_empty() => Ok(None),
+        wanted => cold_piece(&stored, cold, wanted, u64::MAX).map(|it| Some(it.needs)),
+    }
+}
+
+/// `wanted` lies after the hot start.
+fn cold_piece(
+    stored: &StoredMessage,
+    cold: Cooling,
+    wanted: Range<u64>,
+    most_bytes: u64,
+) -> Result<ColdPiece> {
+    let span = span_of(stored, wanted, most_bytes);
+    let start = (stored.prefix.len() as u64).saturating_add(cold.hot_packed_bytes);
+    let range = within(&span.packed, start, u64::MAX);
+    if span.packed.start < start || range.end > cold.object.bytes {
+        return Err(Stop::broken("a message's blocks do not fit its object"));
+    }
+    let object = cold.object;
+    Ok(ColdPiece {
+        needs: ObjectRange { object, range },
+        offset: span.offset,
+        blocks: span.blocks,
     })
+}
+
+fn record_of(pages: &mut dyn ReadPages, tree: Tree, entry: &Entry) -> Result<StoredMessage> {
+    let stored: StoredMessage =
+        records::require(pages, tree, &keys::stored(entry.stored, Part::Record))?;
+    match stored.prefix.len() <= MAX_PREFIX_BYTES {
+        true => Ok(stored),
+        false => Err(Stop::broken("a message's prefix is too long")),
+    }
+}
+
+fn span_of(stored: &StoredMessage, wanted: Range<u64>, most_bytes: u64) -> Span {
+    let prefix = iter::once(Block::plain(stored.prefix.len() as u16));
+    let blocks = prefix.chain(stored.blocks.iter().copied());
+    Span::covering(blocks, wanted, most_bytes)
+}
+
+/// The part of `wanted` between those offsets, counted from the first of them.
+fn within(wanted: &Range<u64>, start: u64, end: u64) -> Range<u64> {
+    let place = |offset: u64| offset.min(end).saturating_sub(start);
+    place(wanted.start)..place(wanted.end)
+}
+
+/// Some of the packed bytes after the prefix, from the pages.
+pub(super) fn read_packed(
+    pages: &mut dyn ReadPages,
+    tree: Tree,
+    (id, stored): (StoredId, &StoredMessage),
+    wanted: Range<u64>,
+    out: &mut Vec<u8>,
+) -> Result<()> {
+    let mut start = 0;
+    if let Some((upload, bytes)) = stored.uploaded {
+        let key = keys::upload(upload);
+        read_value(
+            pages,
+            Value::new(tree, &key),
+            within(&wanted, 0, bytes),
+            out,
+        )?;
+        start = bytes;
+    }
+    let key = keys::stored(id, Part::LastPiece);
+    let end = (stored.tail.as_ref()).map_or(u64::MAX, |tail| start.saturating_add(tail.from));
+    let own = read_value(
+        pages,
+        Value::new(tree, &key),
+        within(&wanted, start, end),
+        out,
+    );
+    // If those pages are not in memory, the tail's are loaded beside them.
+    let shared = (stored.tail.as_ref()).map_or(Ok(()), |tail| {
+        tails::read(pages, tree, tail, within(&wanted, end, u64::MAX), out)
+    });
+    own.and(shared)
 }
 
 pub(crate) fn write_value(pages: &mut dyn WritePages, value: Value, bytes: &[u8]) -> Result<()> {

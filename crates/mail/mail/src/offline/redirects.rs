@@ -2,10 +2,9 @@
 
 use candor_store::{PageId, Payload};
 
-use super::{Attempt, Offline, Unanswered};
+use super::{Answered, Offline};
 use crate::DueRedirect;
 use crate::account::mailbox::Mailbox;
-use crate::job::Result;
 use crate::outbox::schedule;
 use crate::schema::{Note, keys, records};
 
@@ -41,12 +40,4 @@ impl Offline {
     pub fn changed_pages(&self) -> impl Iterator<Item = (PageId, &Payload)> {
         self.changed.iter().map(|(&page, it)| (page, &**it))
     }
-
-    fn attempt<T>(&self, job: impl FnOnce(&mut Attempt) -> Result<T>) -> Answered<T> {
-        let mut wanted = Vec::new();
-        let outcome = job(&mut Attempt::new(self, &mut wanted));
-        outcome.map_err(|stop| Unanswered::new(stop, wanted))
-    }
 }
-
-type Answered<T> = std::result::Result<T, Unanswered>;

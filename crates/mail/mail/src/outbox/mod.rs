@@ -3,6 +3,7 @@
 
 mod queueing;
 pub(crate) mod schedule;
+mod stopping;
 
 use candor_store::{Epoch, ReadPages, WritePages};
 use candor_tree::{KeyRange, Tree};
@@ -15,7 +16,7 @@ use crate::message::stored;
 use crate::schema::{Entry, Queued, keys, records};
 use crate::{
     Address, Change, DueRedirect, Flags, INBOX, MAX_OUTBOX_LETTERS, MAX_OUTBOX_REDIRECTS, ModSeq,
-    NewMessage, OutboxStep, PIECE_BYTES, Packed, QueuedRedirect, Refusal, SendingId,
+    NewMessage, OutboxStep, PIECE_BYTES, QueuedRedirect, Refusal, SendingId,
 };
 pub(crate) use queueing::Outgoing;
 
@@ -77,7 +78,7 @@ impl Mailbox<'_> {
         pages: &mut dyn ReadPages,
         id: SendingId,
         offset: u64,
-    ) -> Result<Packed> {
+    ) -> Result<stored::Content> {
         let queued = self.queued(pages, id)?.ok_or(Refusal::NoSuchMessage)?;
         let piece = PIECE_BYTES as u64;
         let wanted = offset..offset.saturating_add(piece);
@@ -91,6 +92,23 @@ impl Mailbox<'_> {
         schedule::remove(pages, &queued.due(self.address))?;
         stored::release(pages, self.tree()?, queued.stored)?;
         records::delete(pages, self.tree()?, &keys::outbox(id))
+    }
+
+    fn reschedule(
+        &self,
+        pages: &mut dyn WritePages,
+        mut queued: Queued,
+        unix_seconds: u64,
+    ) -> Result<()> {
+        schedule::remove(pages, &queued.due(self.address))?;
+        queued.due_unix_seconds = unix_seconds;
+        schedule::add(pages, &queued.due(self.address))?;
+        records::put(
+            pages,
+            self.tree()?,
+            &keys::outbox(queued.redirect.id),
+            &queued,
+        )
     }
 
     fn store_unfiled(&mut self, pages: &mut dyn WritePages, message: &NewMessage) -> Result<Entry> {
@@ -184,15 +202,16 @@ pub(crate) fn edit(
     };
     match step {
         &OutboxStep::Postpone { unix_seconds, .. } => {
-            schedule::remove(pages, &queued.due(account))?;
             let since = *queued
                 .redirect
                 .since_unix_seconds
                 .get_or_insert(unix_seconds);
-            queued.due_unix_seconds = next_try(since, unix_seconds);
-            schedule::add(pages, &queued.due(account))?;
-            records::put(pages, mailbox.tree()?, &keys::outbox(id), &queued)
+            mailbox.reschedule(pages, queued, next_try(since, unix_seconds))
         }
+        OutboxStep::HastenIfStopped if mailbox.has_stopped(&queued) => {
+            mailbox.reschedule(pages, queued, 0)
+        }
+        OutboxStep::HastenIfStopped => Ok(()),
         OutboxStep::Remove => mailbox.unqueue(pages, id),
         OutboxStep::Return { .. } if queued.is_expendable => mailbox.unqueue(pages, id),
         OutboxStep::Return { notice } => mailbox.return_to_inbox(pages, queued, notice),

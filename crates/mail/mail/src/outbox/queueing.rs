@@ -12,8 +12,8 @@ use crate::job::{Result, Time};
 use crate::message::stored;
 use crate::schema::{Entry, Queued, keys, records};
 use crate::{
-    Filing, Flags, InternalDate, Letter, MAX_OUTBOX_BYTES, MAX_OUTBOX_LETTERS,
-    MAX_OUTBOX_REDIRECTS, NewMessage, Redirect, Refusal, SeenNote,
+    Flags, InternalDate, Letter, MAX_OUTBOX_BYTES, MAX_OUTBOX_LETTERS, MAX_OUTBOX_REDIRECTS,
+    NewMessage, Redirect, Refusal, SeenNote, Wish,
 };
 
 /// Its record and its entry in the schedule, with the usual addresses.
@@ -27,11 +27,12 @@ pub(crate) struct Outgoing<'a> {
     due_unix_seconds: u64,
     /// The flags with which its message goes to INBOX if it is given up. With `None` it is only dropped.
     pub fallback_flags: Option<Flags>,
+    is_of_site: bool,
 }
 
 impl<'a> Outgoing<'a> {
-    pub fn due_now(envelope: &'a Redirect, fallback: Option<&Filing>, now: Time) -> Self {
-        let mut fallback_flags = fallback.map(|it| it.flags.clone());
+    pub fn due_now(envelope: &'a Redirect, wish: &Wish, now: Time) -> Self {
+        let mut fallback_flags = wish.fallback.as_ref().map(|it| it.flags.clone());
         if let Some(flags) = &mut fallback_flags
             && (flags.keyword_bytes() > MAX_FALLBACK_KEYWORD_BYTES
                 || crate::message::flags::checked(flags).is_err())
@@ -43,6 +44,7 @@ impl<'a> Outgoing<'a> {
             // Whichever of the two clocks is ahead, it does not wait.
             due_unix_seconds: (envelope.since_unix_seconds.unwrap_or(0)).min(now.unix_seconds),
             fallback_flags,
+            is_of_site: wish.site_sendings.contains(&envelope.id),
         }
     }
 
@@ -52,6 +54,7 @@ impl<'a> Outgoing<'a> {
             envelope,
             due_unix_seconds: (envelope.since_unix_seconds).map_or(0, |it| next_try(it, it)),
             fallback_flags: Some(Flags::default()),
+            is_of_site: false,
         }
     }
 }
@@ -129,6 +132,7 @@ impl Mailbox<'_> {
         &mut self,
         pages: &mut dyn WritePages,
         letter: &Letter,
+        wish: &Wish,
         now: Time,
     ) -> Result<()> {
         let SeenNote {
@@ -158,7 +162,10 @@ impl Mailbox<'_> {
             },
         };
         let entry = self.store_unfiled(pages, &message)?;
-        let outgoing = Outgoing::due_now(&letter.envelope, None, now);
+        let outgoing = Outgoing {
+            fallback_flags: None,
+            ..Outgoing::due_now(&letter.envelope, wish, now)
+        };
         let queued = Queued {
             is_letter: true,
             ..self.record_of(&outgoing, &entry, now.timeline)
@@ -181,6 +188,8 @@ impl Mailbox<'_> {
             timeline: self.arrival.timeline(timeline),
             is_expendable,
             is_letter: false,
+            is_of_site: outgoing.is_of_site,
+            outbox_stops: self.outbox_stops,
             system_flags: flags.system,
             keywords: flags.keywords,
         }

@@ -54,8 +54,8 @@ pub(crate) struct Quarantine {
     write_offs: WriteOffs,
     /// Lost pages of uploads. One that no message has claimed is given up, and its sender tries again.
     in_uploads: Vec<(PageId, Address, Vec<u8>)>,
-    /// Accounts whose summaries have a lost page, and are to be given up.
-    in_summaries: Vec<Address>,
+    /// Derived data that has a lost page, and is to be given up.
+    in_derived: Vec<owners::Derived>,
     /// Mailboxes that probably own a lost page. They are searched first, and are read-only meanwhile.
     suspects: BTreeMap<Address, Walk>,
     search: Option<Search>,

@@ -5,7 +5,7 @@
 //! new owner would overwrite it. It can only go with its account to the graveyard, which is
 //! therefore walked last, or be freed.
 
-use candor_store::{Interrupt, PageId, ReadPages};
+use candor_store::{Interrupt, PageId, ReadPages, WritePages};
 use candor_tree::value::Value;
 use candor_tree::{Stretch, Tree, space};
 
@@ -14,8 +14,10 @@ use crate::job::stop::unless_damaged;
 use crate::job::{Result, Stop};
 use crate::quarantine::ledger;
 use crate::request::receipts;
-use crate::schema::keys;
-use crate::{Address, Owner, tails};
+use crate::schema::message_index::IndexRoot;
+use crate::schema::{keys, records};
+use crate::withdrawal::index;
+use crate::{Address, Owner, summaries, tails};
 
 /// Few enough that no request notices the step.
 const STEP_LEAVES: usize = 32;
@@ -32,8 +34,8 @@ pub(crate) struct Findings {
     pub owners: Vec<(PageId, Owner)>,
     /// Those of the owned pages that lie in uploads, with the account and the upload's key.
     pub in_uploads: Vec<(PageId, Address, Vec<u8>)>,
-    /// The accounts whose summaries have any of the owned pages.
-    pub in_summaries: Vec<Address>,
+    /// The derived data that has any of the owned pages.
+    pub in_derived: Vec<Derived>,
     /// The nodes that could not be looked under.
     pub obstacles: Vec<PageId>,
     /// Those of them that are sought, and that their trees can do without.
@@ -41,6 +43,29 @@ pub(crate) struct Findings {
     /// The sought pages that something refers to, damaged or not.
     pub met: Vec<PageId>,
     pub leaves: usize,
+}
+
+/// A tree that is given up as a whole if it has lost a page.
+#[derive(Clone)]
+pub(crate) enum Derived {
+    Summaries(Address),
+    MessageIndex,
+}
+
+impl Derived {
+    fn tree(&self, pages: &mut dyn ReadPages) -> Result<Option<Tree>> {
+        match self {
+            Self::Summaries(address) => summaries::tree_of(pages, address),
+            Self::MessageIndex => index::tree(pages),
+        }
+    }
+
+    pub fn discard(&self, pages: &mut dyn WritePages) -> Result<()> {
+        match self {
+            Self::Summaries(address) => summaries::discard(pages, address),
+            Self::MessageIndex => index::discard(pages),
+        }
+    }
 }
 
 /// A damaged node of a tree, and a key that leads to it.
@@ -62,7 +87,7 @@ enum Subject {
     Graveyard,
     Shared(Owner),
     Account(Address),
-    Summaries(Address),
+    Derived(Derived),
     Grave,
 }
 
@@ -82,7 +107,7 @@ impl Place {
             (Subject::Account(address), _) => directory::find(pages, address)?
                 .and_then(|listing| listing.root)
                 .map(Tree::at),
-            (Subject::Summaries(address), _) => crate::summaries::tree_of(pages, address)?,
+            (Subject::Derived(it), _) => it.tree(pages)?,
             (Subject::Grave, Some(tree)) => graveyard::holds(pages, tree)?.then_some(tree),
             (_, tree) => tree,
         })
@@ -100,8 +125,8 @@ impl Place {
                 address: address.clone(),
                 root: tree.root(),
             },
-            // Summaries go to the graveyard as soon as they are found to have a lost page.
-            Subject::Grave | Subject::Summaries(_) => Owner::DeletedMail,
+            // Derived data goes to the graveyard as soon as it is found to have a lost page.
+            Subject::Grave | Subject::Derived(_) => Owner::DeletedMail,
         }
     }
 
@@ -115,8 +140,18 @@ impl Place {
                         Subject::Account(address.clone()),
                         listing.root.map(Tree::at),
                     ),
-                    (Subject::Summaries(address), listing.summaries.map(Tree::at)),
+                    (
+                        Subject::Derived(Derived::Summaries(address)),
+                        listing.summaries.map(Tree::at),
+                    ),
                 ]
+            }
+            Subject::Graveyard if key == index::ROOT_KEY => {
+                let root = records::decode::<IndexRoot>(key, value)?.root;
+                vec![(
+                    Subject::Derived(Derived::MessageIndex),
+                    Some(Tree::at(root)),
+                )]
             }
             Subject::Graveyard => vec![(Subject::Grave, graveyard::parse(key))],
             _ => Vec::new(),
@@ -241,10 +276,10 @@ impl Walk {
             }
         }
 
-        if let Subject::Summaries(address) = &place.subject
+        if let Subject::Derived(derived) = &place.subject
             && !owners.is_empty()
         {
-            findings.in_summaries.push(address.clone());
+            findings.in_derived.push(derived.clone());
         }
         findings.met.extend(met);
         findings.owners.extend(owners);

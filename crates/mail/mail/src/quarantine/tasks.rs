@@ -12,7 +12,7 @@ use super::{Owner, Quarantine, Search};
 use crate::job::Stop;
 use crate::message::uploads::discard_if_open;
 use crate::quarantine::ledger;
-use crate::quarantine::owners::{Findings, Walk};
+use crate::quarantine::owners::{Findings, Walk, is_damaged};
 use crate::quarantine::renewal::{self, Certainties};
 use crate::{Clock, Era};
 
@@ -44,7 +44,7 @@ enum Task {
     Renew,
     WriteOff,
     DiscardUpload,
-    DiscardSummaries,
+    DiscardDerived,
     Save,
     SearchSuspect,
     Recheck,
@@ -66,10 +66,10 @@ impl Quarantine {
             }),
             Task::Load => self.load(replica, job),
             Task::DiscardUpload => self.discard_upload(replica, job),
-            Task::DiscardSummaries => self.discard_summaries(replica, job),
+            Task::DiscardDerived => self.discard_derived(replica, job),
             Task::Save => self.save(replica, job),
             Task::SearchSuspect => self.search_suspect(replica, job),
-            Task::Recheck => self.recheck(replica, job),
+            Task::Recheck => self.recheck(replica, job).map(|it| outcome = it),
             Task::Search => self.search(replica, job, now),
         };
         match result {
@@ -107,8 +107,8 @@ impl Quarantine {
                 URGENT_WORK,
             ),
             (
-                Task::DiscardSummaries,
-                !self.in_summaries.is_empty(),
+                Task::DiscardDerived,
+                !self.in_derived.is_empty(),
                 URGENT_WORK,
             ),
             (Task::Save, !self.unsaved.is_empty(), URGENT_WORK),
@@ -129,7 +129,7 @@ impl Quarantine {
             Task::Renew => drop(self.to_renew.pop()),
             Task::WriteOff => self.write_offs.put_off(),
             Task::DiscardUpload => drop(self.in_uploads.pop()),
-            Task::DiscardSummaries => drop(self.in_summaries.pop()),
+            Task::DiscardDerived => drop(self.in_derived.pop()),
             Task::Save => drop(self.unsaved.pop_first()),
             Task::SearchSuspect => drop(self.suspects.pop_first()),
             Task::Recheck => drop(self.to_recheck.pop()),
@@ -207,23 +207,31 @@ impl Quarantine {
         Ok(())
     }
 
-    fn discard_summaries(&mut self, replica: &mut Replica, job: JobId) -> Result<(), Stop> {
-        let address = self.in_summaries.last().expect("the task is due");
-        replica.write(job, |pages| crate::summaries::discard(pages, address))?;
-        self.in_summaries.pop();
+    fn discard_derived(&mut self, replica: &mut Replica, job: JobId) -> Result<(), Stop> {
+        let derived = self.in_derived.last().expect("the task is due");
+        replica.write(job, |pages| derived.discard(pages))?;
+        self.in_derived.pop();
         self.work += 1;
         Ok(())
     }
 
-    fn recheck(&mut self, replica: &mut Replica, job: JobId) -> Result<(), Stop> {
+    fn recheck(&mut self, replica: &mut Replica, job: JobId) -> Result<Outcome, Stop> {
         let rest = self.to_recheck.len().saturating_sub(BATCH_PAGES);
-        let batch = &self.to_recheck[rest..];
-        for page in replica.write(job, |pages| ledger::recheck(pages, batch))? {
+        let (batch, root) = (&self.to_recheck[rest..], ledger::TREE.root());
+        let (renews_list, sound) = replica.write(job, |pages| {
+            let renews_list = batch.contains(&root) && is_damaged(pages, root)?;
+            ledger::recheck(pages, batch).map(|sound| (renews_list, sound))
+        })?;
+        for page in sound {
             self.lift(page);
         }
         self.to_recheck.truncate(rest);
         self.work += BATCH_WORK;
-        Ok(())
+        // The list's other pages stay allocated, as whenever a page is made anew.
+        Ok(match renews_list {
+            true => Outcome::Renewed(root, Owner::QuarantineList),
+            false => Outcome::Progressed,
+        })
     }
 
     fn search_suspect(&mut self, replica: &mut Replica, job: JobId) -> Result<(), Stop> {
@@ -279,7 +287,7 @@ impl Quarantine {
     fn take(&mut self, findings: Findings) {
         self.work += findings.leaves;
         self.write_offs.note_nodes(findings.dispensable);
-        self.in_summaries.extend(findings.in_summaries);
+        self.in_derived.extend(findings.in_derived);
         self.in_uploads.extend(findings.in_uploads);
         for (page, owner) in findings.owners {
             self.assign(page, owner);

@@ -6,7 +6,7 @@ use super::{add_each, raising, store_each};
 use crate::account::mailbox::Mailbox;
 use crate::account::{accounts, aliases, directory, doubt, former, timeline};
 use crate::job::{Result, Stride, Time};
-use crate::message::uploads;
+use crate::message::{cooling, uploads};
 use crate::quarantine::giving_up;
 use crate::retention::legal_hold;
 use crate::schema::{Advance, Batch, Edit, Plan, Task};
@@ -73,6 +73,8 @@ pub(super) fn apply(
         &Change::RaiseLevel { to } => raising::raise(pages, to)?,
         Change::Handover(timeline, step) => handover::take(pages, *timeline, step, now)?,
         Change::Timeline(meant, step) => timeline::take(pages, *meant, step, now.timeline)?,
+        Change::Cold(change) => cooling::apply(pages, address, change, now.epoch)?,
+        Change::Withdrawal(it) => return crate::withdrawal::apply(pages, &open, it).map(Some),
         Change::ConfirmAccounts => doubt::confirm(pages, now)?,
         Change::GiveUpAccounts { page, from } => giving_up::accounts(pages, *page, from, now)?,
         Change::SetPassword { hash } => accounts::set_password(pages, address, hash)?,
@@ -136,6 +138,10 @@ pub(super) fn apply(
         Change::AbandonUpload { upload } => uploads::abandon(pages, address, *upload)?,
         Change::Append { folder, message } => {
             return open(pages)?.append(pages, folder, message).map(Some);
+        }
+        Change::AppendIfPlain { message } => {
+            crate::account::scripts::require_plain_recipient(pages, address, now.timeline)?;
+            return open(pages)?.append(pages, crate::INBOX, message).map(Some);
         }
         Change::File {
             filings,

@@ -8,7 +8,7 @@ use crate::account::{accounts, aliases, directory, doubt, name_changes, scripts}
 use crate::folder::marks::Mark;
 use crate::folder::{conversion, marks};
 use crate::job::{Result, Stop};
-use crate::message::fetch;
+use crate::message::{cooling, fetch};
 use crate::schema::{Header, level};
 use crate::{Answer, Query, Refusal, Reply, Request, SlotReport, UidSet, handover, outbox};
 
@@ -55,10 +55,13 @@ pub(crate) fn query(
         Query::Namespace => Answer::Namespace(directory::require(pages, address)?.namespace),
         &Query::Hidden { after } => Answer::Hidden(open(pages)?.list_hidden(pages, after)?),
         &Query::HiddenContent { id, offset } => {
-            Answer::Content(open(pages)?.hidden_content(pages, id, offset)?)
+            open(pages)?.hidden_content(pages, id, offset)?.into()
         }
         Query::Retention(it) => Answer::Retention(crate::retention::query(pages, address, it)?),
         Query::Quota => Answer::Quota(accounts::quota(pages, address)?),
+        &Query::LastQuota(was) => {
+            Answer::Quota(crate::account::former::last_quota(pages, address, was)?)
+        }
         &Query::Fits { bytes } => {
             let fits = accounts::fits(pages, address, bytes).map(Answer::Fits);
             doubt::unless_in_doubt(pages, timeline, fits)?
@@ -106,7 +109,7 @@ pub(crate) fn query(
         )?),
         &Query::Outbox { only } => Answer::Redirects(open(pages)?.outbox(pages, only, timeline)?),
         &Query::OutboxContent { id, offset } => {
-            Answer::Content(open(pages)?.outbox_content(pages, id, offset)?)
+            open(pages)?.outbox_content(pages, id, offset)?.into()
         }
         Query::Quarantined => Answer::Quarantined(is_quarantined),
         Query::Slots => {
@@ -141,6 +144,10 @@ pub(crate) fn query(
             mailbox if !even_if_many && mailbox.has_many_names() => Answer::ManyNames,
             mailbox => Answer::Names(mailbox.list_names(pages, with_subscriptions)?),
         },
+        Query::NamesStarting {
+            start,
+            with_subscriptions,
+        } => open(pages)?.list_starting(pages, start, *with_subscriptions)?,
         Query::Subscribed => open(pages)?.list_subscribed(pages)?,
         Query::Folders { names } => Answer::Folders(open(pages)?.describe_folders(pages, names)?),
         Query::HasFolder { name } => {
@@ -236,7 +243,12 @@ pub(crate) fn query(
             uid,
             offset,
             length,
-        } => Answer::Content(open(pages)?.content(pages, folder, uid, offset, length)?),
+        } => (open(pages)?.content(pages, folder, uid, offset, length)?).into(),
+        Query::Scan(scan) => {
+            Answer::Scanned(crate::scan::answer(pages, scan, &mut Default::default())?.into())
+        }
+        Query::Withdrawal(it) => crate::withdrawal::query(pages, address, it)?,
+        Query::Cold(it) => cooling::query(pages, address, it)?,
     };
     reply(pages, request, opened, timeline, answer)
 }

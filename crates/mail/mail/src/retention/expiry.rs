@@ -100,7 +100,12 @@ impl Mailbox<'_> {
     }
 
     fn may_gain_expiring_mail(&self, pages: &mut dyn ReadPages, change: &Change) -> Result<bool> {
+        let inbox;
         let targets = match change {
+            Change::AppendIfPlain { .. } => {
+                inbox = crate::INBOX.to_owned();
+                vec![&inbox]
+            }
             Change::Append { folder, .. }
             | Change::AppendEach { folder, .. }
             | Change::AppendBatch { folder, .. }
@@ -112,7 +117,7 @@ impl Mailbox<'_> {
                 .flat_map(|it| it.filings.iter().chain(&it.fallback))
                 .map(|it| &it.folder)
                 .collect(),
-            Change::Transfer { .. } => return Ok(true),
+            Change::Transfer { .. } | Change::Withdrawal(_) => return Ok(true),
             other => return Ok(may_pass_use(other)),
         };
         for name in targets.into_iter().map(|it| canonical_name(it)) {

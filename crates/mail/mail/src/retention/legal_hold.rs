@@ -1,4 +1,4 @@
-//! A held account destroys no mail. An entry that would go joins its [`hidden`](crate::transfer::hidden)
+//! A held account destroys no mail. An entry that would go joins its [`hidden`]
 //! mail instead, with its reference to the stored message, and none of that expires.
 //!
 //! A forcing or a restore may undo a hold. So until the accounts are confirmed, every account keeps its mail,
@@ -12,12 +12,12 @@ use crate::account::{directory, disk_space, doubt, limits};
 use crate::folder::names;
 use crate::job::meter::WriteMeter;
 use crate::job::{Result, Stop, Time};
-use crate::message::{adjacent, flags, stored};
+use crate::message::{adjacent, flags};
 use crate::retention::undone_holds::UndoneHold;
 use crate::schema::keys::NameList;
 use crate::schema::records;
-use crate::schema::{Action, Advance, Entry, Hidden, LegalHold, Listing, Named, Plan};
-use crate::transfer::expiry;
+use crate::schema::{Action, Advance, Entry, LegalHold, Listing, Named, Plan};
+use crate::transfer::{expiry, hidden};
 use crate::{
     Address, Answer, FolderId, HiddenId, ModSeq, NewMessage, Uid, UidValidity, canonical_name,
 };
@@ -37,6 +37,9 @@ impl Listing {
 
     /// When that hidden message may be destroyed, in the account's seconds served.
     pub fn hidden_due(&self, id: HiddenId) -> Option<u64> {
+        if id.is_withdrawn() {
+            return None;
+        }
         let end_of_hold = self
             .legal_hold
             .map_or(Some(0), |it| it.ends_served_seconds)?;
@@ -135,11 +138,23 @@ impl Mailbox<'_> {
         if !self.is_under_legal_hold {
             return Err(Stop::invalid("the account is under no legal hold"));
         }
+        self.store_hidden(pages, folder, message, HiddenId::kept_by_hold)
+    }
+
+    /// For a message that a restore brings, and that no session may see. `id` says of which kind it is.
+    pub fn store_hidden(
+        &mut self,
+        pages: &mut dyn WritePages,
+        folder: &str,
+        message: &NewMessage,
+        id: fn(FolderId, Uid, u64) -> HiddenId,
+    ) -> Result<Answer> {
         let (name, flags) = (names::new_name(folder)?, flags::checked(&message.flags)?);
         disk_space::require(pages, limits::stored_bytes(message.step_bytes() as u64))?;
         let tree = self.ensure_tree(pages)?;
         let entry = self.store(pages, message, flags, ModSeq(1))?;
-        keep(pages, tree, (FolderId(0), &name), Uid(0), entry)?;
+        let id = id(FolderId(0), Uid(0), entry.stored.0);
+        hidden::keep(pages, tree, id, &name, entry)?;
         self.save(pages)?;
         let (uid_validity, uid) = (UidValidity(0), Uid(0));
         Ok(Answer::Appended { uid_validity, uid })
@@ -184,23 +199,8 @@ pub(crate) fn keep_or_release(
     };
     for (uid, entry) in rows {
         pages.charge(KEEP_WORK);
-        keep(pages, tree, (folder, name), *uid, entry.clone())?;
+        let id = HiddenId::kept_by_hold(folder, *uid, entry.stored.0);
+        hidden::keep(pages, tree, id, name, entry.clone())?;
     }
     Ok(rows.len())
-}
-
-fn keep(
-    pages: &mut dyn WritePages,
-    tree: Tree,
-    (folder, name): (FolderId, &str),
-    uid: Uid,
-    entry: Entry,
-) -> Result<()> {
-    let key = HiddenId::kept_by_hold(folder, uid, entry.stored.0).key();
-    // After a transfer has begun a folder's UIDs again, one message can leave it twice under one UID.
-    if tree.get(pages, &key)?.is_some() {
-        return stored::release(pages, tree, entry.stored);
-    }
-    let folder = name.to_owned();
-    records::insert(pages, tree, &key, &Hidden { folder, entry })
 }

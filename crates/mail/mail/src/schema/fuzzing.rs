@@ -20,7 +20,8 @@ pub fn read_as_every_record(bytes: &[u8]) -> usize {
         Listing, Highest, Former, Owner, Header, Named, FolderState, StoredMessage, Scripts, Note,
         Past, Left, Intent, Advance, Entry, Queued, Receipt, crate::SlotTable, StandIn, Hidden,
         summaries::StoredSummary, tails::Stream, tails::Fragment, tails::PageUsers,
-        Served, FlagChunk, ChunkGroup, Holding, Conversion, Arrivals
+        Served, FlagChunk, ChunkGroup, Holding, Conversion, Arrivals,
+        message_index::IndexRoot, message_index::Indexed
     }
 }
 

@@ -37,7 +37,7 @@
 //! 32, timeline u32, folder u32       StandIn: the folder that a restore has made for that one
 //! 33, hash of a message              a note that `database put-back` has put it back: timeline << 32 | folder
 //! 34, UIDVALIDITY u32, ...           what has been shown under it: see `transfer::validity_keys`
-//! 40, due u64, folder, uid, stored   Hidden: an entry that a transfer has taken out, or a legal hold has kept
+//! 40, due u64, folder, uid, stored   Hidden: an entry that a transfer has taken out, a legal hold has kept, or that is withdrawn
 //! 41                                 Arrivals: when mail came into Trash and Junk
 //! 42, folder u32                     a note that mail has expired from it
 //! 255, key, ...                      large value: a record that has spilled
@@ -70,6 +70,8 @@ pub(crate) const COPY_CHUNK_IDS: u64 = 256;
 const ENTRY: u8 = 8;
 const STORED: u8 = 9;
 const UPLOAD: u8 = 10;
+/// Where the entries begin, and where the stored messages that follow them end.
+pub(crate) const ENTRIES_AND_STORED: (&[u8], &[u8]) = (&[ENTRY], &[STORED + 1]);
 /// Keys that start lower are put in the tree's head, if it has one: all that a delivery or a STORE writes.
 pub(crate) const HEAD_BOUND: u8 = 12;
 pub(crate) const SCRIPTS: &[u8] = &[20];
@@ -129,6 +131,10 @@ impl NameList {
 
     pub fn all(self) -> KeyRange {
         KeyRange::prefix(&[self as u8])
+    }
+
+    pub fn starting(self, start: &str) -> KeyRange {
+        KeyRange::prefix(&self.key(start))
     }
 
     /// The name, and all that lie under it.

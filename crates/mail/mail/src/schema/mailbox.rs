@@ -6,7 +6,7 @@ use candor_store::Epoch;
 use super::tagged::{fields, record, variants};
 use super::tails::Tail;
 use crate::{Block, Flags, FolderId, InternalDate, ModSeq, Phase, Scripts, TransferId};
-use crate::{IdsGiven, Uid, UidValidity, UploadId, Uses};
+use crate::{ColdObject, IdsGiven, Uid, UidValidity, UploadId, Uses};
 
 /// Never used twice within an account.
 #[derive(Clone, Copy)]
@@ -173,6 +173,20 @@ record! {
         4 => blocks: Vec<Block>,
         /// Level 4. Present once it lies in shared pages.
         5 => tail: Option<Tail>,
+        /// Level 6. Present once it has an object.
+        6 => cooling: Option<Cooling>,
+    }
+
+    /// The object has all the packed bytes after the hot start.
+    #[derive(Clone, Copy)]
+    struct Cooling {
+        1 => object: ColdObject,
+        2 => uploaded_unix_seconds: u64,
+        /// The length of the hot start, without the prefix.
+        3 => hot_bytes: u64,
+        4 => hot_packed_bytes: u64,
+        /// The pages are freed. The hot start is then the message's tail, and it has no other piece.
+        5 => is_cold: bool,
     }
 
     /// What has become of a redirect or a vacation response.
@@ -271,6 +285,14 @@ record! {
 
 impl super::records::Record for ShownFolder {}
 
+impl StoredMessage {
+    /// Present once its pages are freed.
+    pub fn cold(&self) -> Option<Cooling> {
+        self.cooling.filter(|it| it.is_cold)
+    }
+}
+
+fields!(ColdObject { 1 => cluster, 2 => name, 3 => key, 4 => bytes });
 variants!(Phase { 1 => Discarded, 2 => Filling, 3 => Whole });
 fields!(IdsGiven { 1 => timeline, 2 => skips, 3 => last_folder, 4 => last_stored });
 fields!(Scripts { 1 => names, 2 => active });

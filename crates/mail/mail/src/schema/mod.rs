@@ -11,6 +11,7 @@ pub(crate) mod fuzzing;
 pub(crate) mod keys;
 pub(crate) mod level;
 mod mailbox;
+pub(crate) mod message_index;
 mod moved_in;
 mod outbox;
 mod receipts;

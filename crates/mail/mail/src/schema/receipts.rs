@@ -60,6 +60,7 @@ pub(crate) enum Effect {
     Expunged(UidSet),
     FolderCreated(FolderId, u64),
     Delivered(Vec<Choice>, Vec<Uid>),
+    Indexed(u32),
 }
 
 /// A refusal that holds for every sending of a change.
@@ -70,6 +71,7 @@ pub(crate) enum Reason {
     NoSuchAccount,
     PasswordChanged,
     Suspended,
+    Kicked,
     NoSuchFolder,
     FolderExists,
     OnlyParent,
@@ -101,6 +103,7 @@ variants!(Effect {
     21 => Expunged(1 => uids),
     25 => FolderCreated(1 => folder, 2 => salt),
     31 => Delivered(1 => choices, 2 => uids),
+    50 => Indexed(1 => accounts),
 });
 
 variants!(Reason {
@@ -117,6 +120,7 @@ variants!(Reason {
     11 => OverLimit(1 => why),
     30 => Moved(1 => slots, 2 => to),
     47 => Busy,
+    66 => Kicked,
 });
 
 variants!(ScriptRefusal {
@@ -164,6 +168,7 @@ impl Receipt {
             Answer::Sending(sending) => Effect::Sending(sending),
             Answer::Revival(revival) => Effect::Revival(revival),
             Answer::Delivered(it) => Effect::Delivered(it.choices, it.uids),
+            Answer::Indexed(accounts) => Effect::Indexed(accounts),
             Answer::Filed(uids) => Effect::Filed(uids),
             Answer::Expunged(uids) => Effect::Expunged(uids),
             Answer::FolderCreated(folder, salt) => Effect::FolderCreated(folder, salt),
@@ -179,6 +184,7 @@ impl Receipt {
             Refusal::NoSuchAccount => Reason::NoSuchAccount,
             Refusal::PasswordChanged => Reason::PasswordChanged,
             Refusal::Suspended => Reason::Suspended,
+            Refusal::Kicked => Reason::Kicked,
             Refusal::NoSuchFolder => Reason::NoSuchFolder,
             Refusal::FolderExists => Reason::FolderExists,
             Refusal::OnlyParent => Reason::OnlyParent,
@@ -208,6 +214,7 @@ impl From<Effect> for Answer {
             Effect::Sending(sending) => Self::Sending(sending),
             Effect::Revival(revival) => Self::Revival(revival),
             Effect::Delivered(choices, uids) => Self::Delivered(Delivered { choices, uids }),
+            Effect::Indexed(accounts) => Self::Indexed(accounts),
             Effect::Filed(uids) => Self::Filed(uids),
             Effect::Expunged(uids) => Self::Expunged(uids),
             Effect::FolderCreated(folder, salt) => Self::FolderCreated(folder, salt),
@@ -224,6 +231,7 @@ impl From<Reason> for Refusal {
             Reason::NoSuchAccount => Self::NoSuchAccount,
             Reason::PasswordChanged => Self::PasswordChanged,
             Reason::Suspended => Self::Suspended,
+            Reason::Kicked => Self::Kicked,
             Reason::NoSuchFolder => Self::NoSuchFolder,
             Reason::FolderExists => Self::FolderExists,
             Reason::OnlyParent => Self::OnlyParent,

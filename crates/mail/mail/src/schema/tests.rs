@@ -84,6 +84,7 @@ fn the_fields_are_those_of_protocol_buffers() {
         blocks: Vec<u32>,
     }
     let ours = StoredMessage {
+        cooling: None,
         references: 300,
         prefix: text(1, 200),
         uploaded: None,

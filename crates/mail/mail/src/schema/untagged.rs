@@ -170,7 +170,8 @@ layouts! {
             oldest_arrivals: None, first_skips: 0, salts_first_folders: false,
             root: from.take::<Option<_>>()?.map(PageId),
             password_changes: from.take()?,
-            suspensions: 0,
+            suspensions: 0, kicks: 0, outbox_stops: 0, is_suspended_by_domain: false,
+            scripts_off: 0, withdrawals: 0,
             timeline: Epoch(from.take()?),
             access: from.last(|from| match from.take()? {
                 ACCESS_MARK => from.access(),
@@ -264,6 +265,7 @@ layouts! {
         uploaded: from.uploaded()?,
         blocks: from.blocks()?,
         tail: None,
+        cooling: None,
     };
     Scripts = |from| Self { names: from.take()?, active: from.take()? };
     Note = |from| Self { until_unix_seconds: from.take()?, cause: from.take()?, is_repeated: false };

@@ -43,7 +43,7 @@ macro_rules! newtypes {
 
 numbers!(u8, u16, u32, u64);
 newtypes!(Epoch, Era, FolderId, ModSeq, NodeId, PageId, StoredId);
-newtypes!(crate::AttemptId, candor_disk::DatabaseId);
+newtypes!(crate::AttemptId, crate::ObjectName, candor_disk::DatabaseId);
 newtypes!(SendingId, TransferId, Uid, UidValidity, UploadId, Uses);
 
 impl Value for bool {

@@ -101,6 +101,16 @@ pub(crate) fn forget_before(
         Task::Remove(folder) => (*folder, None),
         Task::Rename(_) | Task::Append(_) => return Ok(()),
     };
+    forget(pages, address, folder, uids)
+}
+
+/// Removes the summaries of those messages, or of the whole folder.
+pub(crate) fn forget(
+    pages: &mut dyn WritePages,
+    address: &Address,
+    folder: FolderId,
+    uids: Option<&UidSet>,
+) -> Result<()> {
     let Some(tree) = tree_of(pages, address)? else {
         return Ok(());
     };

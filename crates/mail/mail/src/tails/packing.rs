@@ -140,6 +140,22 @@ fn pack_new_tails(pages: &mut WriteMeter, tree: Tree, stream: &mut Stream) -> Re
     end.close(pages, stream).map(|()| progress)
 }
 
+/// Makes the bytes the whole of a message's last piece. The caller saves the tail in its record.
+pub(crate) fn add(
+    pages: &mut dyn WritePages,
+    (owner, tree): (&Address, Tree),
+    id: StoredId,
+    bytes: &[u8],
+) -> Result<Tail> {
+    let mut stream = records::get(pages, tree, STREAM)?.unwrap_or_else(|| Stream::of(owner));
+    let mut end = StreamEnd::open(pages, tree, &stream)?;
+    let fragments = vec![end.append(pages, id, bytes)?];
+    end.close(pages, &mut stream)?;
+    stream.used_bytes = increase(stream.used_bytes, bytes.len() as u64)?;
+    records::insert(pages, tree, STREAM, &stream)?;
+    Ok(Tail { from: 0, fragments })
+}
+
 fn take_page(pages: &mut dyn WritePages, tree: Tree, page: u64) -> Result<(PageUsers, Vec<u8>)> {
     let users = records::require(pages, tree, &users_key(page))?;
     records::delete(pages, tree, &users_key(page))?;

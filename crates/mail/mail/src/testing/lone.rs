@@ -30,6 +30,9 @@ pub(crate) struct Lone {
     pub cluster_level: Option<u64>,
     pub stride: Stride,
     calls: u64,
+    /// What a holder would have, before encryption.
+    #[cfg(test)]
+    pub objects: std::collections::BTreeMap<crate::ObjectName, bytes::Bytes>,
 }
 
 impl Lone {
@@ -50,6 +53,8 @@ impl Lone {
             cluster_level: None,
             stride: Stride::USUAL,
             calls: 0,
+            #[cfg(test)]
+            objects: Default::default(),
         };
         lone.lead();
         lone

@@ -444,7 +444,8 @@ impl Trio {
             // No disk forgets here, so a stand-in need not keep its files from one request to the next.
             Output::Action(Action::AskStandIn(to, request)) => {
                 let identity = self.copies[&node].replica().store().config().identity;
-                let mut stand_in = candor_replica::StandIn::new(Arc::default(), identity, u64::MAX);
+                let mut stand_in =
+                    candor_replica::StandIn::new(Arc::default(), identity, <_>::default());
                 let answers = stand_in.handle(vec![(node, request)]).answers.into_iter();
                 return (self.inputs).extend(answers.map(|(_, it)| (node, Input::StandIn(to, it))));
             }

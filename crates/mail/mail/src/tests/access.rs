@@ -75,6 +75,32 @@ fn suspending_and_revoking_end_sessions_for_good_and_adding_does_not() {
 }
 
 #[test]
+fn a_session_is_told_the_gravest_reason_for_its_end() {
+    use AccessEdit::{Kick, Resume, Suspend};
+    let ann = Ann::new();
+    let new_password = Change::SetPassword { hash: "new".into() };
+    for (changes, reason) in [
+        (vec![edit(Kick), edit(Kick)], Refusal::Kicked),
+        (
+            vec![edit(Suspend), edit(Resume), edit(Kick)],
+            Refusal::Suspended,
+        ),
+        (
+            vec![edit(Kick), edit(Suspend), edit(Resume)],
+            Refusal::Suspended,
+        ),
+        (vec![new_password, edit(Kick)], Refusal::PasswordChanged),
+        (vec![edit(Kick)], Refusal::Kicked),
+    ] {
+        let login = Some(ann.read(None).unwrap().1);
+        for change in changes {
+            ann.change(change).unwrap();
+        }
+        assert_eq!(ann.read(login), Err(reason));
+    }
+}
+
+#[test]
 fn app_passwords_are_bounded_and_go_with_the_old_password_while_a_suspension_stays() {
     let ann = Ann::new();
     let hash = || "h".repeat(512);

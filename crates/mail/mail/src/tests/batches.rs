@@ -64,6 +64,32 @@ fn the_largest_batch_is_hidden_until_a_later_active_has_finished_it() {
 }
 
 #[test]
+fn a_brief_batch_takes_one_transaction_that_logs_little_more_than_its_mail() {
+    let (mut lone, inbox) = Lone::with_accounts(CACHE_BYTES);
+    let mut sent = messages(128, 8000);
+    for (number, message) in sent.iter_mut().step_by(4).enumerate() {
+        message.flags = flags(Flags::SEEN, &[&format!("keyword{number}")]);
+    }
+    // The second time its pages have held other mail.
+    for _ in 0..2 {
+        let change = lone.spool(ANN, INBOX, &sent);
+        let call = lone.new_call(ANN, Operation::Change(change));
+        let start = lone.store.end().position;
+        assert!(lone.attempt(&call).unwrap().is_some());
+        assert!(lone.store.end().position - start < 5 * PIECE_BYTES as u64 / 4);
+        let saved = lone.fetch(ANN, list(inbox, set(EVERY), ModSeq(0), 8000));
+        assert_eq!(saved.len(), sent.len());
+        for (saved, sent) in saved.iter().zip(&sent) {
+            assert!(saved.content.bytes == sent.last_piece && saved.flags == sent.flags);
+        }
+        lone.expunge(ANN, inbox, set(EVERY));
+        lone.tidy();
+        assert_eq!(lone.allocated(), 1);
+        sent.reverse();
+    }
+}
+
+#[test]
 fn a_batch_can_claim_an_upload_for_every_message_too_long_for_its_spool() {
     let (mut lone, inbox) = Lone::with_accounts(CACHE_BYTES);
     let count = 1 + (MAX_BATCH_BYTES / MAX_SPOOLED_MESSAGE_BYTES) as usize;

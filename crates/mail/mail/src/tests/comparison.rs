@@ -1,6 +1,7 @@
 //! Random calls, repeated and interleaved, on a store whose tiny cache interrupts every job.
 
 mod converting;
+mod cooling;
 mod delivering;
 mod looking;
 mod packing;
@@ -47,6 +48,7 @@ struct Reached {
     passings: u32,
     half_converted: u32,
     packing_steps: u32,
+    freed: u32,
 }
 
 struct World<'r> {
@@ -55,7 +57,7 @@ struct World<'r> {
     accounts: [PlainAccount; 2],
     sessions: Vec<Session>,
     sent: Vec<(Call, Result<Answer, Refusal>)>,
-    /// Each person's latest long change, which may have ended.
+    /// Each person's latest long change, which may have ended, unless it is a STORE that changes something.
     long_changes: [Option<Change>; 2],
     settled_below: u64,
     reached: &'r mut Reached,
@@ -332,6 +334,8 @@ impl<'r> World<'r> {
     }
 
     fn make(&mut self, person: usize, change: Change, uploaded: &[u8]) {
+        let folders = self.accounts[person].folders.iter();
+        let next_uids = Vec::from_iter(folders.map(|(name, it)| (name.clone(), it.uid_next)));
         let expected = match self.accounts[person].apply(&change, uploaded) {
             Ok(Answer::Done) if let Change::CreateFolder { name, .. } = &change => Ok(
                 Answer::FolderCreated(self.accounts[person].folders[name].id, 0),
@@ -342,10 +346,12 @@ impl<'r> World<'r> {
         call.id.origin = NodeId(1);
         (call.id.number, call.id.settled_below) = (self.sent.len() as u64, self.settled_below);
         self.send(person, &call, &expected);
-        if let Operation::Change(Change::Append { folder, .. }) = &call.request.operation
-            && let Ok(Answer::Appended { uid, .. }) = expected
+        if let Operation::Change(Change::Append { .. } | Change::Deliver(_)) =
+            &call.request.operation
         {
-            self.skip_held_modseq(person, folder, uid);
+            for (folder, uid) in next_uids {
+                self.skip_held_modseq(person, &folder, Uid(uid));
+            }
         }
         self.sent.push((call, expected));
     }
@@ -358,7 +364,14 @@ impl<'r> World<'r> {
                 Ok(None) => {
                     self.reached.long_changes += 1;
                     if let Operation::Change(change) = &call.request.operation {
-                        self.long_changes[person] = Some(change.clone());
+                        let stores = matches!(
+                            expected,
+                            Ok(Answer::Stored {
+                                modseq: Some(_),
+                                ..
+                            })
+                        );
+                        self.long_changes[person] = (!stores).then(|| change.clone());
                     }
                     return (0..self.below(3)).for_each(|_| _ = self.lone.resume(PEOPLE[person]));
                 }

@@ -129,6 +129,12 @@ fn the_largest_listings_fit_in_one_transaction_and_do_not_spill() {
     lone.must(ANN, Change::Timeline(timeline, open));
     lone.write(|pages| crate::folder::floor::save_in_listing(pages, &address(ANN), timeline))
         .unwrap();
+    lone.write(|pages| {
+        let mut listing = crate::account::directory::require(pages, &address(ANN))?;
+        (listing.scripts_off, listing.withdrawals) = (u32::MAX, u32::MAX);
+        crate::account::directory::put(pages, &address(ANN), &listing)
+    })
+    .unwrap();
     let listed = lone.ask(ANN, Query::Accounts { after: None });
     assert!(matches!(listed, Ok(Answer::Accounts(_))), "{listed:?}");
     let (before, name) = (lone.view_of(&[]), Some(address(&long(0))));

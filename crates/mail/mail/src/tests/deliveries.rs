@@ -22,7 +22,7 @@ fn wish(folders: &[&str], redirects: &[u16]) -> Wish {
             ..filing(INBOX)
         }),
         redirects: redirects.iter().copied().map(redirect).collect(),
-        letters: Vec::new(),
+        ..Wish::default()
     }
 }
 
@@ -219,4 +219,53 @@ fn a_delivery_that_is_sent_again_after_a_failover_is_made_once() {
     );
     let due = trio.ask(ANN, due_by(1000));
     assert!(matches!(due, Ok(Answer::DueRedirects(it)) if it.len() == 2));
+}
+
+fn begin_sending(lone: &mut Lone, number: u16) -> Result<Answer, Refusal> {
+    let step = SendingStep::Begin {
+        cause: [0; 16],
+        unix_seconds: 1000,
+        kept_seconds: 100,
+    };
+    lone.change(
+        ANN,
+        Change::NoteSending {
+            id: redirect(number).id,
+            step,
+        },
+    )
+}
+
+#[test]
+fn what_was_queued_before_a_stop_is_never_sent_unless_it_is_the_sites() {
+    let suspension = vec![AccessEdit::Suspend, AccessEdit::Resume];
+    for edits in [suspension, vec![AccessEdit::StopOutbox]] {
+        let mut lone = with_room(1 << 20);
+        let first = Wish {
+            site_sendings: vec![redirect(3).id],
+            ..with_letter(wish(&[], &[1, 2, 3]), 50, 4, 1000)
+        };
+        deliver(&mut lone, vec![first]);
+        assert_eq!(
+            begin_sending(&mut lone, 2),
+            Ok(Answer::Sending(Sending::New))
+        );
+        for edit in edits {
+            lone.must(ANN, Change::EditAccess(edit));
+        }
+        deliver(&mut lone, vec![wish(&["Desk"], &[5])]);
+        let stopped =
+            [1, 2, 3, 4, 5].map(|it| begin_sending(&mut lone, it) == Err(Refusal::Suspended));
+        assert_eq!(stopped, [true, true, false, true, false]);
+        give_up(&mut lone, 1);
+        assert_eq!(counts(&mut lone), [2, 1]);
+    }
+}
+
+#[test]
+fn a_delivery_that_was_filtered_before_the_suspension_sends_nothing() {
+    let mut lone = with_room(1 << 20);
+    lone.must(ANN, Change::EditAccess(AccessEdit::Suspend));
+    deliver(&mut lone, vec![wish(&[], &[1])]);
+    assert_eq!(begin_sending(&mut lone, 1), Err(Refusal::Suspended));
 }

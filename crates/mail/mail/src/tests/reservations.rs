@@ -93,6 +93,30 @@ fn nor_one_that_followed_a_migration_or_a_change_of_the_login_name() {
 }
 
 #[test]
+fn an_account_that_is_deleted_and_added_once_more_is_above_its_forgotten_successor() {
+    // Another account may be added first, which spends the skip of the count for new accounts.
+    for (is_moved, adds_another) in [(false, false), (false, true), (true, false), (true, true)] {
+        let [forgotten, later] = [0, 1].map(|skips| {
+            let mut lone = with_skips(0);
+            lone.transfer("Old", UidValidity(2_000_000_000));
+            if is_moved {
+                let mut target = Lone::receiving();
+                lone.copy_ann_to(&mut target);
+                lone = target;
+            }
+            lone.skips += skips;
+            if adds_another {
+                lone.must(ANN, create_accounts(["eve@example.org"]));
+            }
+            lone.must(ANN, Change::DeleteAccount);
+            lone.must(ANN, create_accounts([ANN]));
+            lone.validity(INBOX).0
+        });
+        assert_eq!(later, forgotten + 128, "{is_moved}, {adds_another}");
+    }
+}
+
+#[test]
 fn only_every_129th_folder_needs_the_coordinator() {
     let mut lone = with_skips(0);
     lone.notes_left = 1;

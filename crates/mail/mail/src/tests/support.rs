@@ -245,7 +245,7 @@ impl Lone {
                 offset,
                 length: u64::MAX,
             };
-            match self.ask(who, query) {
+            match self.ask(who, query).map(|it| self.with_objects(it)) {
                 Ok(Answer::Content(piece)) if piece.bytes.is_empty() => return all,
                 Ok(Answer::Content(piece)) if piece.bytes.len() <= PIECE_BYTES => {
                     assert!(piece.range().contains(&offset));

@@ -1,6 +1,7 @@
 //! The steps of a transfer. Whole passes are tested in `candor-transfer`.
 
 use candor_store::Epoch;
+use candor_store::sabotage::Sabotage;
 
 use super::support::*;
 use crate::*;
@@ -44,6 +45,13 @@ impl Lone {
         }
         self.step(FIRST, finish(folder, 10_000, 80)).unwrap();
         folder
+    }
+
+    /// As release 0.4.0 did it, which kept any value.
+    pub(super) fn transfer_keeping(&mut self, name: &str, validity: UidValidity) {
+        Sabotage::set(Some(Sabotage::KeepHighValidities));
+        self.transfer(name, validity);
+        Sabotage::set(None);
     }
 
     pub(super) fn modseqs(&mut self, folder: FolderId) -> Vec<(u32, u64)> {
@@ -229,7 +237,7 @@ fn a_name_that_is_used_again_never_repeats_a_kept_validity() {
     lone.must(ANN, create_accounts([ANN]));
     assert!(lone.validity(INBOX).0 > ahead.0);
 
-    lone.transfer("Highest", UidValidity(u32::MAX));
+    lone.transfer_keeping("Highest", UidValidity(u32::MAX));
     lone.must(ANN, create_folder("Still possible"));
 }
 
@@ -406,7 +414,7 @@ fn a_long_change_is_confirmed_though_the_watched_folder_is_closed() {
     lone.must(ANN, create_folder("Notes"));
     let watch = lone.open(ANN, INBOX).watch;
     lone.begin(FIRST, INBOX, KEPT).unwrap();
-    let batch = lone.spool(ANN, "Notes", &[message(1), message(2)]);
+    let batch = lone.spool(ANN, "Notes", &[PIECE_BYTES, 2].map(message));
     let mut call = lone.new_call(ANN, Operation::Change(batch));
     call.request.watch = Some(watch);
     assert_eq!(lone.call(&call).unwrap().news, None);

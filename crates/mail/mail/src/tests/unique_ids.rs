@@ -120,6 +120,17 @@ fn an_account_that_takes_a_name_does_not_get_the_values_of_a_forgotten_rename() 
 }
 
 #[test]
+fn a_very_high_value_that_an_earlier_release_kept_changes_when_its_account_takes_a_name() {
+    let (mut lone, inbox) = Lone::with_accounts(CACHE_BYTES);
+    lone.transfer_keeping(INBOX, VERY_HIGH);
+    assert_eq!(lone.validity(INBOX), VERY_HIGH);
+    // The name's last holder may have had the same value, which no floor covers.
+    let above = UidValidity(inbox.0);
+    lone.must(ANN, Change::EditNames(NameEdit::Renumber { above }));
+    assert_ne!(lone.validity(INBOX), VERY_HIGH);
+}
+
+#[test]
 fn a_repeated_create_names_its_own_folder_though_another_has_its_name_by_now() {
     let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
     lone.skips = 1;
@@ -147,7 +158,7 @@ fn very_high_values_rise_and_none_comes_again_in_the_next_account() {
         lone.use_up_names(0..used);
         let mut seen = BTreeSet::new();
         for _ in 0..2 {
-            lone.transfer("Work", VERY_HIGH);
+            lone.transfer_keeping("Work", VERY_HIGH);
             let mut last = lone.validity("Work").0;
             assert_eq!(last, VERY_HIGH.0);
             lone.must(ANN, create_folder("Play"));
@@ -172,7 +183,7 @@ fn very_high_values_rise_and_none_comes_again_in_the_next_account() {
 #[test]
 fn a_very_high_value_that_a_forcing_has_wrapped_around_raises_no_folder() {
     let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
-    lone.transfer("Work", UidValidity(4_200_000_000));
+    lone.transfer_keeping("Work", UidValidity(4_200_000_000));
     lone.must(ANN, create_folder("Play"));
     lone.force(1);
     let own = lone.validity("Play");
@@ -184,7 +195,7 @@ fn a_very_high_value_that_a_forcing_has_wrapped_around_raises_no_folder() {
 #[test]
 fn a_name_that_had_the_highest_value_of_all_can_still_be_used() {
     let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
-    lone.transfer("Work", UidValidity(u32::MAX));
+    lone.transfer_keeping("Work", UidValidity(u32::MAX));
     lone.must(ANN, delete_folder("Work"));
     lone.must(ANN, create_folder("Work"));
     assert_ne!(lone.validity("Work").0, u32::MAX);
@@ -268,38 +279,32 @@ fn a_skip_gives_no_floor_to_a_name_that_nobody_has_had() {
     assert_eq!(lone.floor_of(ANN), None);
 }
 
-// A known issue, expected to fail: `kept` has the very bytes of the database in the test above.
-#[test]
-#[should_panic(expected = "the name has no floor")]
-fn a_name_whose_account_every_disk_forgot_has_a_floor() {
-    let [mut forgotten, mut kept] = [0, 1].map(|skips| {
-        let mut lone = Lone::new(CACHE_BYTES);
-        lone.must(BOB, create_accounts([BOB]));
-        lone.skips = skips;
-        lone
-    });
-    forgotten.must(ANN, create_accounts([ANN]));
-    forgotten.must(ANN, create_folder("Work"));
-    let floor = kept.floor_of(ANN).expect("the name has no floor");
-    assert!(floor.0 >= forgotten.validity("Work").0);
-}
-
 #[test]
 fn a_forcing_that_undoes_a_migration_with_a_far_higher_value_raises_it() {
-    assert_rises_after_undoing(UidValidity(3_000_000_000));
+    assert_rises_after_undoing(UidValidity(3_000_000_000), Lone::transfer);
 }
 
-// Expected to fail: no mark covers such a value, so a migration brings it only on the operator's word.
+#[test]
+fn a_forcing_that_undoes_a_migration_with_a_value_in_the_last_quarter_raises_it() {
+    for source in [(3 << 30) + 1, VERY_HIGH.0, u32::MAX] {
+        assert_rises_after_undoing(UidValidity(source), Lone::transfer);
+    }
+}
+
+// A known issue, expected to fail: no mark covers such a value.
 #[test]
 #[should_panic(expected = "the UIDVALIDITY fell")]
-fn a_forcing_that_undoes_a_migration_with_a_value_in_the_last_quarter_raises_it() {
-    assert_rises_after_undoing(VERY_HIGH);
+fn a_value_in_the_last_quarter_that_an_earlier_release_kept_rises_too() {
+    assert_rises_after_undoing(VERY_HIGH, Lone::transfer_keeping);
 }
 
-fn assert_rises_after_undoing(source: UidValidity) {
+fn assert_rises_after_undoing<T>(
+    source: UidValidity,
+    transfer: fn(&mut Lone, &str, UidValidity) -> T,
+) {
     let (mut given_up, _) = Lone::with_accounts(CACHE_BYTES);
     let mark = (given_up.survey().highest).max(ValidityMark::of_source(source));
-    given_up.transfer(INBOX, source);
+    transfer(&mut given_up, INBOX, source);
     let mut highest = given_up.validity(INBOX).0;
     for forcings in 1..4 {
         let (mut kept, _) = Lone::with_accounts(CACHE_BYTES);
@@ -314,7 +319,7 @@ fn assert_rises_after_undoing(source: UidValidity) {
 #[test]
 fn raising_again_changes_nothing_not_even_a_value_that_was_migrated_since() {
     let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
-    lone.transfer("High", UidValidity(3_900_000_000));
+    lone.transfer_keeping("High", UidValidity(3_900_000_000));
     lone.force(1);
     let (mark, high) = (ValidityMark(3_000_000_000), lone.validity("High"));
     assert_eq!(lone.raise_above(mark), Answer::Created(1));

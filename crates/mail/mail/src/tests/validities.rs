@@ -157,7 +157,7 @@ fn a_folder_keeps_its_validity_under_a_name_that_was_never_used() {
 fn a_validity_above_all_fresh_ones_outlasts_a_rename_and_its_undoing() {
     let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
     let high = UidValidity(4_000_000_000);
-    lone.transfer("Work", high);
+    lone.transfer_keeping("Work", high);
     for (from, to) in [("Work", "Play"), ("Play", "Work"), ("Work", "Play")] {
         lone.must(ANN, rename(from, to));
         assert_eq!(lone.validity(to), high);
@@ -168,7 +168,7 @@ fn a_validity_above_all_fresh_ones_outlasts_a_rename_and_its_undoing() {
 fn a_rename_onto_a_name_that_had_a_very_high_validity_raises_it() {
     let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
     let high = UidValidity(4_000_000_000);
-    lone.transfer("Work", high);
+    lone.transfer_keeping("Work", high);
     lone.must(ANN, rename("Work", "Old"));
     lone.must(ANN, create_folder("Play"));
     lone.must(ANN, rename("Play", "Work"));
@@ -263,7 +263,7 @@ fn no_name_falls_after_more_of_them_than_are_remembered() {
 fn no_name_falls_that_a_small_quota_left_without_a_key_of_its_own() {
     let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
     let quota = |bytes| Change::SetQuota { bytes };
-    lone.transfer("High", UidValidity(4_000_000_000));
+    lone.transfer_keeping("High", UidValidity(4_000_000_000));
     lone.must(ANN, create_folder("a"));
     lone.must(ANN, create_folder("b"));
     lone.must(ANN, quota(Some(1)));

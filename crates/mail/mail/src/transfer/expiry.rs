@@ -75,7 +75,10 @@ pub(crate) fn schedule_again(
             }
             break;
         }
-        let covered = schedule_at(pages, address, arrival.served_seconds_of_database(due), now)?;
+        let covered = match id.is_withdrawn() {
+            true => 0,
+            false => schedule_at(pages, address, arrival.served_seconds_of_database(due), now)?,
+        };
         let Some(next) = arrival.served_seconds(covered).max(due).checked_add(1) else {
             break;
         };

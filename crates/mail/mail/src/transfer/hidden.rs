@@ -16,10 +16,10 @@ use crate::folder::names;
 use crate::job::{Result, Stop};
 use crate::message::stored;
 use crate::schema::keys::HIDDEN;
-use crate::schema::{Charge, Entry, Hidden, records};
+use crate::schema::{Charge, Entry, FolderState, Hidden, records};
 use crate::transfer::{Transfer, expiry, unseen_modseq};
 use crate::{Flags, FolderId, HiddenId, HiddenMessage, MAX_STEP_MESSAGES, PIECE_BYTES};
-use crate::{ModSeq, Packed, Phase, Refusal, Uid};
+use crate::{ModSeq, Phase, Refusal, Uid};
 
 impl HiddenId {
     pub(crate) fn key(self) -> Key {
@@ -120,6 +120,22 @@ impl Transfer<'_, '_> {
     }
 }
 
+/// For an entry that has left the folder of that name, and brings its reference to the stored message.
+pub(crate) fn keep(
+    pages: &mut dyn WritePages,
+    tree: Tree,
+    id: HiddenId,
+    name: &str,
+    entry: Entry,
+) -> Result<()> {
+    // After a transfer has begun a folder's UIDs again, one message can leave it twice under one UID.
+    if tree.get(pages, &id.key())?.is_some() {
+        return stored::release(pages, tree, entry.stored);
+    }
+    let folder = name.to_owned();
+    records::insert(pages, tree, &id.key(), &Hidden { folder, entry })
+}
+
 pub(crate) fn destroy(pages: &mut dyn WritePages, tree: Tree, id: HiddenId) -> Result<()> {
     if let Some(Hidden { entry, .. }) = records::get(pages, tree, &id.key())? {
         stored::release(pages, tree, entry.stored)?;
@@ -176,24 +192,35 @@ impl Mailbox<'_> {
         pages: &mut dyn ReadPages,
         id: HiddenId,
         offset: u64,
-    ) -> Result<Packed> {
+    ) -> Result<stored::Content> {
         let Hidden { entry, .. } = self.hidden(pages, id)?.ok_or(Refusal::NoSuchMessage)?;
         let piece = PIECE_BYTES as u64;
         let wanted = offset..offset.saturating_add(piece);
         stored::content(pages, self.tree()?, &entry, wanted, piece)
     }
 
+    /// For mail that returns to a folder which may have been deleted.
+    pub fn folder_named_or_made(
+        &mut self,
+        pages: &mut dyn WritePages,
+        name: &str,
+    ) -> Result<FolderState> {
+        if self.named(pages, name)?.is_none() {
+            self.create_lasting_folder(pages, name)?;
+            self.set_subscribed(pages, name, true)?;
+        }
+        self.folder_named(pages, name)
+    }
+
     /// Under a new UID, since apps have been told that the old one is gone.
     pub fn unhide(&mut self, pages: &mut dyn WritePages, id: HiddenId) -> Result<()> {
-        let hidden = self.hidden(pages, id)?.filter(|_| !id.is_kept_by_hold());
+        let hidden = self
+            .hidden(pages, id)?
+            .filter(|_| id.is_hidden_by_transfer());
         let Some(Hidden { folder, mut entry }) = hidden else {
             return Ok(());
         };
-        if self.named(pages, &folder)?.is_none() {
-            self.create_lasting_folder(pages, &folder)?;
-            self.set_subscribed(pages, &folder, true)?;
-        }
-        let (tree, folder) = (self.tree()?, self.folder_named(pages, &folder)?);
+        let (tree, folder) = (self.tree()?, self.folder_named_or_made(pages, &folder)?);
         folder.check_room(1, 1)?;
         self.require_room(Charge {
             mail_bytes: entry.bytes,

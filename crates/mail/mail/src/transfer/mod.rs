@@ -12,6 +12,7 @@ pub(crate) mod past_transfers;
 mod samples;
 pub(crate) mod validity_keys;
 
+use candor_store::sabotage::Sabotage;
 use candor_store::{Epoch, ReadPages, WritePages};
 
 use crate::account::mailbox::Mailbox;
@@ -24,7 +25,9 @@ use crate::schema::{Entry, FolderState, Origin, Past, SourceValidity, Task, leve
 use crate::{
     Address, Answer, Change, FolderId, MAX_KEPT_MODSEQ, MAX_STEP_BYTES, MAX_STEP_MESSAGES,
 };
-use crate::{ModSeq, Phase, Step, TransferId, Uid, UidValidity, Uses, canonical_name};
+use crate::{
+    ModSeq, Phase, Step, TransferId, Uid, UidValidity, Uses, ValidityMark, canonical_name,
+};
 use validity_keys::{KEYS_LEVEL, ValidityKeys};
 
 pub(crate) enum Outcome {
@@ -83,6 +86,16 @@ impl Transfer<'_, '_> {
                 if let Step::PutBackAndNote { ids, .. } = *step {
                     (self.mailbox).note_put_back(pages, ids, folder, self.now.timeline)?;
                 }
+                return Ok(Outcome::Answered(answer.into()));
+            }
+            Step::WithdrawAgain {
+                ref folder,
+                ref message,
+            } => {
+                self.require_latest_restore(pages)?;
+                crate::withdrawal::require_level(pages)?;
+                let id = crate::HiddenId::withdrawn;
+                let answer = self.mailbox.store_hidden(pages, folder, message, id)?;
                 return Ok(Outcome::Answered(answer.into()));
             }
             Step::KeepAgain {
@@ -211,8 +224,15 @@ impl Transfer<'_, '_> {
                 self.trust(pages, is_vouched_for, (shown, &name))?;
             }
         }
+        // No forcing could be sure to raise such a value. One that an earlier release has brought stays.
+        let is_too_high = shown.0 > ValidityMark::HIGHEST_COVERED.0
+            && crate::folder::validity::original(&before) != validity
+            && !Sabotage::KeepHighValidities.is_on();
         // Sessions have seen none of its UIDs, so it is filled afresh.
-        if uid_next == Uid(1) && is_kept && self.is_spent(pages, shown, is_vouched_for)? {
+        if uid_next == Uid(1)
+            && is_kept
+            && (is_too_high || self.is_spent(pages, shown, is_vouched_for)?)
+        {
             self.mailbox.skip_folder_ids(pages)?;
             (validity, is_kept) = (UidValidity(self.mailbox.take_folder_id(pages)?.0), false);
         }

@@ -28,6 +28,8 @@ const MAX_SHARERS: u32 = 64;
 const MAX_UNKEYED_SAMPLES: usize = 48;
 /// The start of a message has the trace of its delivery.
 const HASHED_BYTES: u64 = 4096;
+// So cooling changes no sample.
+const _: () = assert!(HASHED_BYTES <= crate::HOT_START_BYTES);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Verdict {
@@ -256,13 +258,7 @@ impl Transfer<'_, '_> {
         let Some(entry) = self.find(pages, folder, uid)? else {
             return Ok(None);
         };
-        let packed = stored::content(
-            pages,
-            self.mailbox.tree()?,
-            &entry,
-            0..HASHED_BYTES,
-            HASHED_BYTES,
-        )?;
+        let packed = stored::start(pages, self.mailbox.tree()?, &entry, HASHED_BYTES)?;
         let mut text = packed.unpack_from(0).unwrap_or_default();
         text.truncate(HASHED_BYTES as usize);
         // A server and its Maildir can differ in NUL and 8-bit bytes.

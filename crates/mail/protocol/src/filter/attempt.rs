@@ -43,9 +43,10 @@ impl<S: MailService> Attempt<'_, S> {
             unix_seconds: self.unix_seconds,
             kept_seconds: self.kept_seconds,
         };
-        let is_in_doubt = match self.note(beginning).await? {
-            Answer::Sending(Sending::Needless) => return Ok(Ok(())),
-            answer => answer != Answer::Sending(Sending::New),
+        let is_in_doubt = match self.note(beginning).await {
+            Ok(Answer::Sending(Sending::Needless)) => return Ok(Ok(())),
+            Err(Refusal::Suspended) => return Ok(Err(Failure::Stopped)),
+            answer => answer? != Answer::Sending(Sending::New),
         };
         let account = self.account;
         if is_in_doubt {

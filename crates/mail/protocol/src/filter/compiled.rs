@@ -83,6 +83,12 @@ impl Held {
         self.claim.is_none()
     }
 
+    /// Also true of a site's script that includes one of the account's.
+    pub fn runs_personal_script(&self) -> bool {
+        let is_personal = |it: &(ScriptName, _)| matches!(it.0, ScriptName::Personal(_));
+        !self.is_of_site() || self.included.iter().any(is_personal)
+    }
+
     pub fn includes(&self) -> &[ScriptName] {
         match &self.form {
             Form::Compiled(script) => &script.includes,
@@ -92,9 +98,7 @@ impl Held {
 
     /// An account's own script names folders as its apps do. The site's is the same for all.
     pub fn set_namespace(&mut self, namespace: &Namespace) {
-        let has_own = |it: &(ScriptName, _)| matches!(it.0, ScriptName::Personal(_));
-        let runs_own = !self.is_of_site() || self.included.iter().any(has_own);
-        if runs_own && *namespace != Namespace::PLAIN {
+        if self.runs_personal_script() && *namespace != Namespace::PLAIN {
             self.namespace = Some(namespace.clone().into());
         }
     }

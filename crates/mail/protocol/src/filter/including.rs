@@ -45,9 +45,19 @@ impl Settings {
         script: &mut Held,
     ) -> Result<(), Refusal> {
         let ask = |query| service.ask(account, Operation::Query(query));
-        let Answer::Scripts(own) = ask(Query::Scripts).await? else {
+        let Answer::Scripts(mut own) = ask(Query::Scripts).await? else {
             return Err(Refusal::Unavailable);
         };
+        // A suspended account's scripts do not run, even where the site's includes one.
+        if script.is_of_site() && !own.names.is_empty() {
+            let Answer::Access(_, access, incarnation) = ask(Query::Access).await? else {
+                return Err(Refusal::Unavailable);
+            };
+            match access.is_suspended {
+                true => own.names.clear(),
+                false => (service.require_no_undone_lockout(account, Some(incarnation))).await?,
+            }
+        }
         let mut wanted = script.includes().to_vec();
         while let Some(name) = wanted.pop() {
             let found = match &name {

@@ -217,6 +217,10 @@ impl Filtering {
             }
             if let Some(relay) = &settings.relay {
                 (self.add_sendings(service, relay, content, &outcome, &mut wish)).await;
+                // The site's script runs first, so all that is wished so far is its own.
+                if !script.runs_personal_script() {
+                    wish.site_sendings = wish.envelopes().map(|it| it.id).collect();
+                }
                 remarks.redirected_to.append(&mut outcome.redirects);
             }
             if outcome.rejection.is_some() {

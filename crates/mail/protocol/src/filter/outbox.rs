@@ -4,6 +4,7 @@
 //! |---|---|
 //! | takes it | leaves the outbox |
 //! | refuses it, or fails at a try after five days | leaves it, and for a redirect INBOX gets a notice |
+//! | is not asked, since the account's outbox was stopped | the same |
 //! | fails sooner | waits for its next try, which was set before this one |
 
 use std::collections::HashSet;
@@ -128,7 +129,7 @@ async fn retry(
         Ok(()) => OutboxStep::Remove,
         Err(Failure::UnderWay) => return Ok(()),
         Err(failure)
-            if matches!(failure, Failure::Refused(_))
+            if matches!(failure, Failure::Refused(_) | Failure::Stopped)
                 || waited >= GIVE_UP_AFTER_DAYS * DAY_SECONDS =>
         {
             tracing::warn!(%account, %failure, "a script's mail is given up");

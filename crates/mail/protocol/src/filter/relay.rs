@@ -50,6 +50,8 @@ pub(super) enum Failure {
     Unanswered(io::Error),
     #[error("the relay is still busy with it")]
     UnderWay,
+    #[error("an administrator had suspended the account, or switched its filter off")]
+    Stopped,
 }
 
 struct Connection(BufReader<TcpStream>);

@@ -196,6 +196,9 @@ impl Input {
         }
         match result {
             Some(Ok(1..)) => Ok(()),
+            Some(Err(error)) if crate::kick::is_kick(&error) => {
+                Err(candor_mail::Refusal::Kicked.into())
+            }
             Some(_) => Err(Failure::Broken),
             None => Err(Failure::Bye("Idle for too long")),
         }

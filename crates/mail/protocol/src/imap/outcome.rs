@@ -65,6 +65,7 @@ impl From<Refusal> for Failure {
             Refusal::NoSuchAccount => Self::Bye("The account has been deleted"),
             Refusal::PasswordChanged => Self::Bye("[EXPIRED] The password has been changed"),
             Refusal::Suspended => Self::Bye("[CONTACTADMIN] The account has been suspended"),
+            Refusal::Kicked => Self::Bye("An administrator has ended the session; log in again"),
             Refusal::NewTimeline => {
                 Self::Bye("[UNAVAILABLE] UIDVALIDITY has changed; log in again")
             }
@@ -87,6 +88,7 @@ fn code_of(refusal: &Refusal) -> &'static str {
         | Refusal::NotBegun
         | Refusal::FoundNoRoom
         | Refusal::FoundBusy
+        | Refusal::ObjectLost
         | Refusal::Behind
         | Refusal::Repairing
         | Refusal::Moved { .. }
@@ -95,7 +97,7 @@ fn code_of(refusal: &Refusal) -> &'static str {
         | Refusal::Overtaken(..)
         | Refusal::NewTimeline => "UNAVAILABLE",
         Refusal::NoSuchAccount | Refusal::NoSuchFolder => "NONEXISTENT",
-        Refusal::PasswordChanged => "EXPIRED",
+        Refusal::PasswordChanged | Refusal::Kicked => "EXPIRED",
         Refusal::Suspended => "CONTACTADMIN",
         Refusal::FolderExists => "ALREADYEXISTS",
         Refusal::OnlyParent => "HASCHILDREN",

@@ -71,10 +71,9 @@ impl SearchBudget {
         }
     }
 
-    /// With more turns than the runtime has `threads`, other work would queue behind several stretches.
-    pub fn for_runtime(threads: usize) -> Self {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        Self::new(threads.min(cores / 4), 96 << 20)
+    /// With more turns than there are `threads` for long work, other work would queue behind several stretches.
+    pub fn for_threads(threads: usize) -> Self {
+        Self::new(threads, 96 << 20)
     }
 
     fn share_of(&self, account: &Address) -> Arc<Share> {
@@ -85,7 +84,7 @@ impl SearchBudget {
 
 impl Default for SearchBudget {
     fn default() -> Self {
-        Self::for_runtime(usize::MAX)
+        Self::for_threads(2)
     }
 }
 
@@ -284,7 +283,7 @@ mod tests {
 
     #[test]
     fn there_are_no_more_turns_than_threads() {
-        let turns = SearchBudget::for_runtime(1).node.turns;
+        let turns = SearchBudget::for_threads(1).node.turns;
         assert_eq!(turns.available_permits(), 1);
     }
 

@@ -1,6 +1,7 @@
-//! Ends a stopping node's sessions a few at a time, so that their logins do not flood the other nodes.
+//! Ends a stopping or starved node's sessions a few at a time, so that their logins do not flood the other nodes.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::sync::{Semaphore, watch};
@@ -22,6 +23,7 @@ pub struct Shedding {
     sessions: watch::Sender<()>,
     /// Each ends the session that has waited longest for its client.
     farewells: Arc<Semaphore>,
+    is_stopping: Arc<AtomicBool>,
 }
 
 impl Default for Shedding {
@@ -29,6 +31,7 @@ impl Default for Shedding {
         Self {
             sessions: watch::Sender::default(),
             farewells: Arc::new(Semaphore::new(0)),
+            is_stopping: Arc::default(),
         }
     }
 }
@@ -49,6 +52,7 @@ impl Shedding {
 
     /// Ends when no session is left. The caller bounds the wait.
     pub async fn shed_all(&self) {
+        self.is_stopping.store(true, Relaxed);
         let per_step = self.sessions_per_step();
         let shed = async {
             sleep(NOTICE_TIME).await;
@@ -64,6 +68,20 @@ impl Shedding {
         }
     }
 
+    /// For a node that may take clients again. A stop takes over from it.
+    pub async fn shed_while(&self, must_shed: impl Fn() -> bool) {
+        let per_step = self.sessions_per_step();
+        while must_shed() && !self.is_stopping() {
+            self.farewells.add_permits(per_step);
+            sleep(STEP_INTERVAL).await;
+            self.farewells.forget_permits(per_step);
+        }
+    }
+
+    pub(crate) fn is_stopping(&self) -> bool {
+        self.is_stopping.load(Relaxed)
+    }
+
     pub(crate) fn count_session(&self) -> watch::Receiver<()> {
         self.sessions.subscribe()
     }
@@ -77,7 +95,10 @@ impl Shedding {
 
     pub(super) async fn farewell(&self) -> Failure {
         self.await_turn().await;
-        Failure::Bye("[UNAVAILABLE] This server is stopping; connect again")
+        Failure::Bye(match self.is_stopping() {
+            true => "[UNAVAILABLE] This server is stopping; connect again",
+            false => "[UNAVAILABLE] This server is too busy; connect again",
+        })
     }
 }
 

@@ -6,6 +6,7 @@ mod deliveries;
 mod piece;
 mod pieces;
 mod series;
+mod uploading;
 mod window;
 
 use bytes::Bytes;
@@ -55,7 +56,7 @@ pub struct Saved {
     pub news: Option<News>,
 }
 
-/// Holds two pieces of the message at most.
+/// Holds three pieces of the message at most.
 /// If it is dropped before [`Self::finish`], nothing is saved, and what was uploaded is abandoned.
 pub struct Intake<S: MailService> {
     scanner: Scanner,
@@ -68,13 +69,25 @@ pub struct Intake<S: MailService> {
 impl<S: MailService> Intake<S> {
     /// There is at least one target. The memory counts against the first one's account.
     pub fn new(service: S, budget: Budget, targets: Vec<Target>) -> Self {
-        let claimant = budget.claimant(&targets);
+        Self::with_condition(service, budget, targets, false)
+    }
+
+    /// `is_only_if_plain` is for a message of one piece: see [`candor_mail::Change::AppendIfPlain`].
+    pub(crate) fn with_condition(
+        service: S,
+        budget: Budget,
+        targets: Vec<Target>,
+        is_only_if_plain: bool,
+    ) -> Self {
+        let (claimant, count) = (budget.claimant(&targets), targets.len());
+        let mut deliveries = Deliveries::new(service, targets);
+        deliveries.is_only_if_plain = is_only_if_plain;
         let mut intake = Self {
             scanner: Scanner::new(),
             structure_claimant: claimant.for_structure(),
             structure_claim: None,
-            targets: targets.len(),
-            pieces: Pieces::new(claimant, Deliveries::new(service, targets)),
+            targets: count,
+            pieces: Pieces::new(claimant, deliveries),
         };
         intake.pieces.begin_packing(MAX_BLOCKS);
         intake

@@ -9,17 +9,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use candor_mail::{Block, Refusal};
-use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout_at};
 
 use super::budget::{Claim, Claimant};
 use super::deliveries::Deliveries;
 use super::piece::{NoRoom, Piece};
+use super::uploading::{Parcel, Uploading};
 use crate::MailService;
 
 const CLIENT_PATIENCE: Duration = Duration::from_secs(1);
 
-/// Holds two pieces at most: one that fills, and one on its way to the targets.
+/// Holds three pieces at most: one that fills, and two on their way to the targets.
 pub(super) struct Pieces<S: MailService> {
     piece: Piece,
     /// When the piece goes, however little the client has added by then.
@@ -33,8 +33,7 @@ pub(super) struct Pieces<S: MailService> {
 
 enum Stage<S: MailService> {
     Ready(Deliveries<S>),
-    /// On a task of its own, so that the piece's memory is freed however slow the client is.
-    Uploading(JoinHandle<Deliveries<S>>),
+    Uploading(Uploading<S>),
     /// The upload's task was lost, as when the process is stopping.
     Lost,
 }
@@ -133,31 +132,38 @@ impl<S: MailService> Pieces<S> {
             return;
         }
         self.due = None;
-        let deliveries = self.take_deliveries().await;
-        let (piece, claim) = self.piece.take();
-        let own_bytes = if self.is_spool {
-            0
-        } else {
-            self.stream_bytes()
-        };
-        let mail_bytes = self.other_mail_bytes + own_bytes;
+        if let Stage::Uploading(uploading) = &mut self.stage
+            && let Some(place) = uploading.await_room().await
+            && let Stage::Uploading(uploading) = mem::replace(&mut self.stage, Stage::Lost)
+        {
+            self.stage = Stage::Uploading(uploading.follow(place, self.take_parcel()));
+            return;
+        }
+        let (deliveries, parcel) = (self.take_deliveries().await, self.take_parcel());
         self.stage = match deliveries {
-            Some(mut deliveries) if deliveries.any_under_way() => {
-                Stage::Uploading(tokio::spawn(async move {
-                    deliveries.upload(piece, mail_bytes).await;
-                    drop(claim);
-                    deliveries
-                }))
-            }
+            Some(it) if it.any_under_way() => Stage::Uploading(Uploading::start(it, parcel)),
             Some(deliveries) => Stage::Ready(deliveries),
             None => Stage::Lost,
         };
     }
 
+    fn take_parcel(&mut self) -> Parcel {
+        let (piece, _claim) = self.piece.take();
+        let own_bytes = match self.is_spool {
+            true => 0,
+            false => self.stream_bytes(),
+        };
+        Parcel {
+            piece,
+            mail_bytes: self.other_mail_bytes + own_bytes,
+            _claim,
+        }
+    }
+
     async fn take_deliveries(&mut self) -> Option<Deliveries<S>> {
         match mem::replace(&mut self.stage, Stage::Lost) {
             Stage::Ready(deliveries) => Some(deliveries),
-            Stage::Uploading(task) => task.await.ok(),
+            Stage::Uploading(uploading) => uploading.finish().await,
             Stage::Lost => None,
         }
     }

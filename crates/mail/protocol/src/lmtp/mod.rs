@@ -6,6 +6,7 @@ pub(crate) mod connection;
 mod data;
 mod filing;
 mod guessed_spellings;
+mod guessing;
 pub mod lookups;
 mod recipient;
 mod recording;
@@ -22,6 +23,7 @@ use std::time::Duration;
 
 use crate::intake::Budget;
 use crate::{MailService, Transport};
+pub use guessing::Guessing;
 pub use shutdown::Shutdown;
 
 #[derive(Clone, Debug)]
@@ -45,6 +47,7 @@ pub struct Settings {
     /// For the client to take our replies.
     pub write_timeout: Duration,
     pub shutdown: Shutdown,
+    pub guessing: Guessing,
 }
 
 impl Default for Settings {
@@ -61,6 +64,7 @@ impl Default for Settings {
             message_timeout: Duration::from_secs(30 * 60),
             write_timeout: Duration::from_secs(60),
             shutdown: Shutdown::default(),
+            guessing: Guessing::default(),
         }
     }
 }

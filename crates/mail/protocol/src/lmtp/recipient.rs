@@ -59,6 +59,10 @@ impl Found {
             Some(name) if has_folder(service, &account, name).await? => name,
             _ => INBOX,
         };
+        // A forcing may have undone the order that kept an intruder's script from discarding this mail.
+        if self.script.is_some() {
+            (service.require_no_undone_lockout(&account, incarnation)).await?;
+        }
         let is_pinned = account != *asked || self.script.is_some();
         let mut scripts = (settings.filter.scripts(service, &account, self.script)).await?;
         (scripts.iter_mut()).for_each(|it| it.set_namespace(&self.namespace));
@@ -97,6 +101,29 @@ impl Recipient {
             }
         }
         Err(Refusal::NoSuchAccount)
+    }
+
+    /// What [`Self::find`] gives if the address is a plain account's. `None` if it cannot be that alone.
+    pub fn guess(settings: &Settings, address: &str) -> Option<Self> {
+        let mut names = names(settings, address).ok()?;
+        let (account, given, detail) = names.next()?;
+        let is_simple = detail.is_empty() && names.next().is_none();
+        (is_simple && settings.filter.site_script.is_none()).then(|| Self {
+            incarnation: None,
+            folder: INBOX.into(),
+            named_at: Instant::now(),
+            name: spell(&account, &given),
+            base: spell(&account, &given),
+            account,
+            detail: String::new(),
+            new_name: None,
+            has_aliases: false,
+            scripts: Vec::new(),
+        })
+    }
+
+    pub fn is_plain(&self) -> bool {
+        self.incarnation.is_none() && !self.has_aliases && self.scripts.is_empty()
     }
 
     pub fn name(&self) -> &str {

@@ -84,9 +84,16 @@ pub async fn serve(
         Ending::TooManyErrors => session
             .connection
             .put_line("BYE \"Too many errors, or too long a line\""),
+        Ending::ShuttingDown if !session.settings.shedding.is_stopping() => {
+            (session.connection)
+                .put_line("BYE (TRYLATER) \"This server is too busy; connect again\"");
+        }
         Ending::ShuttingDown => {
             (session.connection)
                 .put_line("BYE (TRYLATER) \"This server is stopping; connect again\"");
+        }
+        Ending::Broken(error) if crate::kick::is_kick(&error) => {
+            (session.connection).put_line(&Status::from(candor_mail::Refusal::Kicked).0);
         }
         Ending::Quit => {}
         Ending::Closed | Ending::Broken(_) => return,

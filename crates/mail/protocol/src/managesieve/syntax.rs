@@ -51,6 +51,7 @@ impl From<Refusal> for Status {
             Refusal::NoSuchAccount
             | Refusal::PasswordChanged
             | Refusal::Suspended
+            | Refusal::Kicked
             | Refusal::InDoubt
             | Refusal::NewTimeline => Self(format!("BYE {}", string(&text))),
             _ if refusal.is_temporary() => Self::coded("TRYLATER", &text),

@@ -1,9 +1,9 @@
 //! INBOX as it was at the login, and what the session means to do with it.
 
-use candor_mail::MessageSize;
 use candor_mail::{
     Address, Answer, Change, FlagEdit, Flags, Folder, FolderId, INBOX, Incarnation, Message,
 };
+use candor_mail::{ColdQuery, MessageSize};
 use candor_mail::{ModSeq, Operation, Packed, Query, Refusal, Request, Uid, UidSet, UidValidity};
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -188,6 +188,21 @@ impl<S: MailService> Maildrop<S> {
             Answer::Content(packed) if packed.range().contains(&offset) => Ok(packed),
             _ => Err(Refusal::Unavailable),
         }
+    }
+
+    /// Whether the rest of the message, after what came with it, may lie in an object store.
+    pub fn may_be_cold(&self, message: &Message) -> bool {
+        self.service.may_have_cold_mail() && message.may_need_object(message.bytes)
+    }
+
+    /// Refuses unless all of it can be supplied.
+    pub async fn secure(&self, message: &Message) -> Result<(), Refusal> {
+        let query = ColdQuery::Secure {
+            folder: self.folder,
+            uid: message.uid,
+            range: 0..message.bytes,
+        };
+        self.ask(Query::Cold(query)).await.map(drop)
     }
 
     /// Gives those that this session has removed. Afterwards none of the deleted ones exists.

@@ -117,7 +117,7 @@ impl<T: Transport, S: MailService, L: Login> Session<T, S, L> {
                         use Refusal::*;
                         is_last |= matches!(
                             refusal,
-                            NoSuchAccount | PasswordChanged | Suspended | NewTimeline
+                            NoSuchAccount | PasswordChanged | Suspended | Kicked | NewTimeline
                         );
                         let code = if refusal.is_temporary() {
                             "[SYS/TEMP] "

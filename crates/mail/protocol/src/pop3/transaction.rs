@@ -125,10 +125,15 @@ impl<T: Transport, S: MailService> Transaction<'_, T, S> {
         let uids = UidSet::from_iter(run.iter().map(|it| it.message.uid.0));
         let (messages, _) = self.maildrop.messages(uids, READ_BYTES).await?;
         let find = |wanted: Wanted| messages.iter().find(|it| it.uid == wanted.message.uid);
-        self.send(first, find(first).ok_or(Refusal::NoSuchMessage)?)
-            .await?;
+        let message = find(first).ok_or(Refusal::NoSuchMessage)?;
+        if self.may_need_object(first, message) {
+            self.maildrop.secure(message).await?;
+        }
+        self.send(first, message).await?;
         for &wanted in &run[1..] {
-            match find(wanted).and_then(|it| self.connection.take_waiting_line(|_| Some(it))) {
+            // One that may be refused is left to a call of its own.
+            let message = find(wanted).filter(|it| !self.may_need_object(wanted, it));
+            match message.and_then(|it| self.connection.take_waiting_line(|_| Some(it))) {
                 Some(message) => self.send(wanted, message).await?,
                 None => break,
             }
@@ -136,6 +141,16 @@ impl<T: Transport, S: MailService> Transaction<'_, T, S> {
         flush(self.connection).await?;
         self.connection.output.shrink_to(FLUSH_BYTES / 4);
         Ok(())
+    }
+
+    /// A TOP that ends within the hot start needs none.
+    fn may_need_object(&self, wanted: Wanted, message: &Message) -> bool {
+        let ends_in_start = |lines| {
+            let (mut stuffer, start) = (Stuffer::new(lines), message.content.unpack_from(0));
+            stuffer.write(&start.unwrap_or_default(), &mut Vec::new());
+            stuffer.is_done()
+        };
+        self.maildrop.may_be_cold(message) && !wanted.body_lines.is_some_and(ends_in_start)
     }
 
     /// If the rest of a message can't be read, the connection ends without the dot that would vouch for it.

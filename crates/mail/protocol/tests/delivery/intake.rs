@@ -1,3 +1,4 @@
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use candor_mail::*;
@@ -112,13 +113,57 @@ async fn a_target_that_fails_is_abandoned_and_the_others_go_on() {
     assert!(service.inbox(0).is_empty() && holds(&service, 1, &message));
 }
 
+/// The piece at that place is refused so many times.
+fn refusing_a_piece(place: usize, times: usize) -> Service {
+    let sendings = AtomicUsize::new(0);
+    Service::with_users(1).failing(move |request| match request.operation {
+        Operation::Change(Change::Upload { offset, .. }) => {
+            let is_meant = offset == (place * PIECE_BYTES) as u64;
+            (is_meant && sendings.fetch_add(1, Relaxed) < times).then_some(Refusal::Unavailable)
+        }
+        _ => None,
+    })
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_pieces_are_under_way_and_one_that_came_too_soon_is_sent_again() {
+    let message = message(8 * PIECE_BYTES + 7);
+    for place in 2..8 {
+        let service = refusing_a_piece(place, 1);
+        let results = save(intake(&service, &Budget::default(), 0..1), &message).await;
+        assert!(
+            results[0].is_ok() && holds(&service, 0, &message),
+            "{place}"
+        );
+        assert_eq!(service.record.lock().unwrap().most_at_once, 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_piece_that_stays_refused_ends_the_upload_with_the_one_behind_it() {
+    for place in 0..8 {
+        let (service, budget) = (refusing_a_piece(place, usize::MAX), Budget::default());
+        let (free, message) = (budget.free_bytes(), message(8 * PIECE_BYTES + 7));
+        let results = save(intake(&service, &budget, 0..1), &message).await;
+        settle().await;
+        assert_eq!(results, [Err(Refusal::Unavailable)]);
+        let changes = service.changes(0);
+        assert!(
+            changes.contains(&"abandon") && changes.len() <= place + 5,
+            "{changes:?}"
+        );
+        assert!(service.inbox(0).is_empty());
+        assert_eq!(budget.free_bytes(), free);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_dropped_intake_saves_nothing_and_frees_everything() {
     let (service, budget) = (Service::with_users(1), Budget::default());
     let free = budget.free_bytes();
     let mut intake = intake(&service, &budget, 0..1);
     intake.write(&message(10 * PIECE_BYTES)).await;
-    assert_eq!(free - budget.free_bytes(), 2 * PIECE_BYTES);
+    assert_eq!(free - budget.free_bytes(), 3 * PIECE_BYTES);
     drop(intake);
     settle().await;
     assert_eq!(service.changes(0)[8..], ["upload", "abandon"]);

@@ -62,7 +62,7 @@ async fn read_some(client: &mut DuplexStream) -> String {
 }
 
 /// The messages of an inbox, without the five lines of the trace.
-fn received(service: &Service, number: usize) -> Vec<Vec<u8>> {
+pub fn received(service: &Service, number: usize) -> Vec<Vec<u8>> {
     let without_trace = |it: Vec<u8>| it.splitn(6, |&byte| byte == b'\n').nth(5).unwrap().to_vec();
     service
         .inbox(number)

@@ -78,6 +78,7 @@ impl Service {
         let kind = |(_, change): &(_, Change)| match change {
             Change::Upload { .. } => "upload",
             Change::Append { .. } => "append",
+            Change::AppendIfPlain { .. } => "guess",
             Change::AbandonUpload { .. } => "abandon",
             _ => "other",
         };

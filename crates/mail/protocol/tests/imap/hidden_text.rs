@@ -1,6 +1,6 @@
 //! Mail that was stored with its text in no part is read as new mail is.
 
-use candor_mail::{Change, Operation};
+use candor_mail::{Change, Operation, Query, Refusal};
 use candor_mime::{Inside, Part, Structure};
 
 use crate::support::{World, filler};
@@ -49,4 +49,33 @@ async fn the_text_of_old_and_new_mail_is_fetched_and_found() {
         }
         assert_eq!(answers[0], answers[1]);
     }
+}
+
+#[tokio::test]
+async fn old_mail_whose_cold_object_is_lost_keeps_no_other_from_being_fetched() {
+    let world = World::new();
+    world.meddle(|mail, mut request| {
+        match &mut request.operation {
+            Operation::Change(Change::Append { message, .. }) => {
+                message.structure = outdated(&message.structure);
+            }
+            Operation::Query(Query::Content { uid, .. }) if uid.0 == 1 => {
+                return Err(Refusal::ObjectLost);
+            }
+            _ => {}
+        }
+        mail.call(request)
+    });
+    let mut client = world.selected().await;
+    let message =
+        "Content-Type: multipart/mixed; boundary*=''%62\r\n\r\n--b\r\n\r\ntext\r\n--b--\r\n";
+    for _ in 0..2 {
+        client.append("INBOX", message).await;
+    }
+    let answer = client.ask("FETCH 1:2 BODYSTRUCTURE").await;
+    let [second, end] = Vec::from_iter(answer.lines())[..] else {
+        panic!("{answer}");
+    };
+    assert!(second.starts_with("* 2 FETCH (BODYSTRUCTURE"), "{answer}");
+    assert!(end.starts_with("a NO [UNAVAILABLE]"), "{answer}");
 }

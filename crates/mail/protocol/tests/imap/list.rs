@@ -169,7 +169,7 @@ async fn an_account_with_many_folders_reads_them_no_faster_through_many_sessions
     }
     let began = tokio::time::Instant::now();
     for client in &mut clients {
-        client.send("a LIST \"\" x\r\n").await;
+        client.send("a LIST \"\" *z\r\n").await;
     }
     for client in &mut clients {
         assert!(client.responses().await.starts_with("a OK"));
@@ -222,4 +222,58 @@ async fn lsub_among_many_folders_takes_one_round_trip_and_gives_the_uses_that_li
     ];
     client.check(r#"LSUB "" *"#, &expected).await;
     assert_eq!(world.take_calls().len(), 1);
+}
+
+/// So many that the account's names are not read in one call.
+async fn crowded_garden() -> World {
+    let (world, mut client) = garden().await;
+    create(&world, (0..700).map(|number| format!("f{number}"))).await;
+    let names = "Spam Junk Sent Sentry inboxes INBOX/a INBOX/INBOX aé aè/b";
+    create(&world, names.split(' ').map(String::from)).await;
+    client.run("CREATE Out (USE (\\Sent))").await;
+    world
+}
+
+#[tokio::test]
+async fn a_list_of_one_name_among_many_reads_only_its_like() {
+    let world = crowded_garden().await;
+    let mut client = world.logged_in().await;
+    world.take_calls();
+    check(&mut client, r#"LIST "" f69"#, &[r"(\HasNoChildren) f69"]).await;
+    let calls = world.take_calls();
+    let [Operation::Query(Query::NamesStarting { start, .. })] = &calls[..] else {
+        panic!("{calls:?}");
+    };
+    assert_eq!(start, "f69");
+}
+
+#[tokio::test]
+async fn reading_only_some_names_gives_the_answers_that_reading_all_does() {
+    let world = crowded_garden().await;
+    let mut older = world.clone();
+    older.level = candor_mail::NAMES_STARTING_LEVEL - 1;
+    let starts = "a a/ a- p p/q lost gone f f1 Sent Junk Spam Out i In INB inbox inbox/ INBOX/ INBOX/I a&AOk- a&AOg-";
+    let mut patterns = Vec::new();
+    for start in starts.split(' ') {
+        patterns.extend(["", "%", "*", "/%"].map(|end| format!("{start}{end}")));
+        patterns.push(format!("({start} a&AOg-* {start}%/%)"));
+    }
+    for prefix in ["", "INBOX/", "a/"] {
+        let namespace = candor_mail::Namespace::new(prefix, '/').unwrap();
+        world
+            .call(change(Change::SetNamespace(namespace)))
+            .await
+            .unwrap();
+        let (mut narrow, mut whole) = (world.logged_in().await, older.logged_in().await);
+        for pattern in &patterns {
+            for options in ["", "() ", "(SUBSCRIBED RECURSIVEMATCH) ", "(SPECIAL-USE) "] {
+                let command = format!("LIST {options}\"{prefix}\" {pattern}");
+                assert_eq!(
+                    narrow.run(&command).await,
+                    whole.run(&command).await,
+                    "{command}"
+                );
+            }
+        }
+    }
 }

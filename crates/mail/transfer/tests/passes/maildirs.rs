@@ -247,7 +247,7 @@ async fn so_it_does_if_those_were_nearly_as_high_as_its_own_but_only_once() {
             may_replace: false,
             may_delete: false,
             is_vouched_for: false,
-            takes_high_validities: false,
+            renumbers_high_validities: false,
             first_modseq: ModSeq(first_modseq),
             progress,
         };

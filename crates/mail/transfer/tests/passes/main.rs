@@ -195,7 +195,7 @@ async fn pass_with(source: &mut impl Source, target: &Store, may_delete: bool) -
         may_replace: true,
         may_delete,
         is_vouched_for: false,
-        takes_high_validities: false,
+        renumbers_high_validities: false,
         first_modseq: ModSeq(1 << 40),
         progress: &Progress::default(),
     };

@@ -1,4 +1,5 @@
 mod growth;
 mod properties;
 mod scenarios;
+mod sites;
 mod world;

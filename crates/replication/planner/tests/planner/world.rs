@@ -51,6 +51,8 @@ impl World {
         self.fleet.nodes.push(Node {
             id: NodeId(self.fleet.nodes.len() as u32),
             rack,
+            site: None,
+            is_site_gone: false,
             health: Health::Well,
             is_draining: false,
             room_bytes: None,
@@ -104,7 +106,7 @@ impl World {
         for id in &plan.cancel {
             self.fleet.databases[id.0 as usize].moving = None;
         }
-        for &(id, node) in &plan.prefer {
+        for &(id, node) in plan.prefer.iter().chain(&plan.lead) {
             assert!(self.fleet.databases[id.0 as usize].copies.contains(&node));
             self.fleet.databases[id.0 as usize].preferred = node;
         }

@@ -74,6 +74,7 @@ impl Active {
         let counted = self.ackers.counted(&self.feeds, cx);
         Witnesses(
             counted
+                .filter(|&(node, _)| self.is_enough_for_proof(cx, node))
                 .map(|(node, Ack { session, .. })| Witness { node, session })
                 .collect(),
         )
@@ -105,7 +106,8 @@ impl Active {
         if self.is_published() {
             invariant!(
                 cx,
-                !listed.is_empty() && listed.iter().all(|node| self.feeds.contains_key(node)),
+                (!listed.is_empty() || self.assignment.serves_alone())
+                    && listed.iter().all(|node| self.feeds.contains_key(node)),
                 "there is an acker, and each is a passive"
             );
         } else {
@@ -121,7 +123,7 @@ impl Active {
             );
             invariant!(
                 cx,
-                !proposal.ackers.is_empty(),
+                !proposal.ackers.is_empty() || proposal.serves_alone(),
                 "the last acker is never dropped"
             );
             let mut counted = self.ackers.counted(&self.feeds, cx);
@@ -204,7 +206,8 @@ impl Active {
             return cx.coordinator.propose(self.assignment.successor());
         }
         let Some(mut ackers) = self.wanted_ackers(cx) else {
-            let next = (self.next_waiver(cx)).or_else(|| self.next_move_step(cx));
+            let next = (self.next_guarantors(cx)).or_else(|| self.next_waiver(cx));
+            let next = next.or_else(|| self.next_move_step(cx));
             return match next.or_else(|| self.next_stand_ins(cx)) {
                 Some(next) => cx.coordinator.propose(next),
                 None => self.record_preference(cx),
@@ -231,6 +234,9 @@ impl Active {
             ..self.assignment.successor()
         };
         next.enrol(cx.me, cx.instance, cx.folder);
+        if !self.is_published() {
+            next.guarantors = next.ackers.is_empty().then(Box::default);
+        }
         if !self.is_published() && (!cx.was_restored || next.was_forced_onto(cx.store.timeline())) {
             next.outnumber_placements_before(cx.store.timeline());
         }
@@ -304,7 +310,9 @@ impl Active {
             let feeds = self.copy_feeds();
             feeds.filter(move |(_, feed)| feed.durable() >= Some(position))
         };
-        if !self.is_published() {
+        if !self.is_published() && cx.is_left_alone(&self.assignment) {
+            return (cx.store.durable() >= self.opened).then(Vec::new);
+        } else if !self.is_published() {
             let ready: Vec<_> = holding(self.opened).map(|(&node, _)| node).collect();
             let held = cx.store.durable().min(self.ackers.jointly_held);
             return (!ready.is_empty() && held >= self.opened).then_some(ready);

@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use candor_store::{Epoch, MapParts, Position, ReadId, Record};
 
+use super::backlog::Backlog;
 use super::dispatch::GROUP_BYTES;
 use crate::context::{BATCH_BYTES, Context, Reader};
 use crate::invariant::invariant;
@@ -60,6 +61,7 @@ struct Stream {
     start: Position,
     next: Position,
     reading: Option<ReadId>,
+    backlog: Backlog,
     told: Option<News>,
     told_at: Duration,
 }
@@ -76,6 +78,8 @@ pub(super) struct News {
     pub probe: u64,
     /// Later records wait for their group.
     pub released: Position,
+    /// Commits go on without a passive that is catching up, so it can be made to wait.
+    pub is_paced: bool,
 }
 
 impl Feed {
@@ -197,6 +201,7 @@ impl Feed {
             start: at,
             next: at,
             reading: None,
+            backlog: Backlog::new(cx.store.end().position - at),
             told: None,
             told_at: cx.now,
         });
@@ -355,6 +360,8 @@ impl Feed {
                 if may_gather && is_abreast && stream.is_gathering(cx, news) {
                     return;
                 }
+                let is_paced = news.is_paced && !is_abreast;
+                let news = News { is_paced, ..news };
                 stream.ship(cx, self.node, had_all.unwrap_or(stream.start), news);
                 if stream.lacks_probe(news) {
                     stream.send(cx, self.node, Vec::new(), news);
@@ -379,6 +386,10 @@ impl Stream {
         while self.reading.is_none()
             && self.next < news.released
             && self.next - durable < WINDOW_BYTES
+            && (!news.is_paced
+                || self
+                    .backlog
+                    .allows_batch(cx, node, news.released - self.next))
         {
             let until = news.released.min(self.next + BATCH_BYTES);
             let batch = cx.store.recent_records(self.next).map(|records| {

@@ -12,6 +12,7 @@ use crate::{NodeId, PassiveStatus};
 
 const SAMPLE_EVERY: Duration = Duration::from_millis(20);
 const MAX_SAMPLES: usize = 512;
+const STALLED_AFTER: Duration = Duration::from_secs(1);
 
 /// When the log first went beyond each of some positions.
 pub(super) struct LagClock {
@@ -70,6 +71,11 @@ impl Active {
             })
         });
         lags.max().unwrap_or_default()
+    }
+
+    pub fn is_stalled(&self, cx: &Context) -> bool {
+        (self.is_alone(cx) && !self.goes_on_alone(cx))
+            || self.lag.lag(cx.store.committed(), cx.now) >= STALLED_AFTER
     }
 
     pub fn passives(&self, cx: &Context) -> Vec<PassiveStatus> {

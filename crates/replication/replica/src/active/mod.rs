@@ -1,6 +1,7 @@
 //! The copy that leads an epoch: it ships the log, and decides what is committed.
 
 mod ackers;
+mod backlog;
 mod dispatch;
 mod diverged;
 mod feed;
@@ -138,7 +139,7 @@ impl Active {
         let mut counted = self.ackers.counted(&self.feeds, cx);
         let counts =
             counted.any(|(node, ack)| (node, ack.session) == (witness.node, witness.session));
-        counts.then_some(Proof(self.proven))
+        (counts && self.is_enough_for_proof(cx, witness.node)).then_some(Proof(self.proven))
     }
 
     pub fn is_proven(&self, proof: Proof) -> bool {
@@ -154,11 +155,13 @@ impl Active {
             published: self.is_published(),
             probe: self.dispatch.probe(),
             released: self.dispatch.released(),
+            is_paced: self.can_spare_a_passive(cx),
         }
     }
 
     pub fn greet(&mut self, node: NodeId) {
         self.feeds.get_mut(&node).map(Feed::greet_now);
+        self.probe_again(node);
     }
 
     pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: Message) {
@@ -250,6 +253,7 @@ impl Active {
     /// Returns false if the activation has got stuck.
     pub fn advance(&mut self, cx: &mut Context) -> bool {
         self.mark_ackers(cx);
+        self.confirm_guarantors(cx);
         self.commit(cx);
         self.review_newcomers(cx);
         self.lag.observe(cx.store.end().position, cx.now);
@@ -306,6 +310,8 @@ impl Active {
         if cx.has_stopped() {
             return;
         }
+        self.time_first_acker(cx);
+        self.offer_own_files(cx);
         let progress = self.progress(cx);
         self.proven = progress.proven;
         match Sabotage::AckBeforePassive.is_on() && self.is_published() {
@@ -319,6 +325,11 @@ impl Active {
         for (_, ack) in self.ackers.counted(&self.feeds, cx) {
             (on_acker, proven) = (on_acker.max(ack.durable), proven.max(ack.probe));
         }
+        if self.commits_alone(cx) {
+            // The guarantors alone set the limits.
+            (on_acker, proven) = (cx.store.durable(), self.dispatch.probe());
+        }
+        let proven = proven.min(self.guaranteed(cx).1).max(self.proven);
         Progress {
             end: cx.store.end().position,
             durable: cx.store.durable(),

@@ -45,6 +45,7 @@ impl Active {
                 feed.ack.is_some_and(|ack| ack.is_filling),
                 is_slow,
                 cx.suspects(node),
+                cx.is_far(node),
                 Some(node) < last,
             )
         });

@@ -12,7 +12,7 @@ impl Active {
     }
 
     pub fn waiting(&self, cx: &Context) -> Option<Waiting> {
-        if !self.is_alone(cx) {
+        if !self.is_alone(cx) || self.goes_on_alone(cx) {
             return None;
         }
         let is_in_doubt = self.is_in_doubt(cx);
@@ -32,7 +32,7 @@ impl Active {
         })
     }
 
-    /// It has published, and no other copy is left to commit with. Only a rebuild can help.
+    /// It has published, and no other copy is left to commit with.
     pub fn is_abandoned(&self, cx: &Context) -> bool {
         self.is_published() && self.copy_feeds().all(|(node, _)| !cx.up.contains(node))
     }

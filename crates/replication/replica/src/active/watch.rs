@@ -40,7 +40,8 @@ impl Active {
         // Nobody counts before publishing, and both passives may be gone by the first commit.
         if let Some((watch, Some(proof))) = self.watch_probe
             && !self.is_published()
-            && (self.copy_feeds()).any(|(_, feed)| feed.ack.is_some_and(|it| it.probe >= proof.0))
+            && (cx.is_left_alone(&self.assignment)
+                || (self.copy_feeds()).any(|it| it.1.ack.is_some_and(|it| it.probe >= proof.0)))
         {
             self.watch_probe = Some((watch, None));
         }

@@ -25,7 +25,7 @@ const UNNAMED_NODE_TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) struct Candidate {
     pub claim: Assignment,
     pub heard: Heard,
-    stand_ins: Inquiry,
+    pub(super) stand_ins: Inquiry,
     began: Duration,
     progressed: Duration,
     fenced_at: Option<Duration>,
@@ -244,8 +244,19 @@ impl Candidate {
 
     /// Judges what has been heard, and asks the nodes whose answers could change the verdict.
     fn judge(&mut self, cx: &mut Context) -> Result<Permit, Waiting> {
-        let silent_third_parties = self.confirmations.missing_third_parties(cx, &self.claim);
+        let mut silent_third_parties = self.confirmations.missing_third_parties(cx, &self.claim);
+        // The copies' nodes save log from the level on, which may be before the record shows that.
+        if self.claim.stand_ins.is_none() && cx.needs_three_disks(&self.claim) {
+            let nodes = self.claim.ackers.iter().chain([&self.claim.active]);
+            silent_third_parties
+                .extend(nodes.filter(|it| !self.stand_ins.holdings.contains_key(it)));
+        }
+        let is_left_alone = cx.is_left_alone(&self.claim);
+        if is_left_alone {
+            self.stand_ins.ask_guarantors(cx, &self.claim, true);
+        }
         let evidence = Evidence {
+            is_left_alone,
             claim: &self.claim,
             noted_commit: cx.coordinator.noted_commit,
             copies: &self.heard,
@@ -271,7 +282,10 @@ impl Candidate {
                     self.progressed = cx.now;
                 }
             }
-            Some((WaitReason::LostLog, _)) => self.stand_ins.ask_every_node(cx, &self.claim, true),
+            Some((WaitReason::LostLog, _)) => {
+                self.stand_ins.remember_commit(cx, &self.claim, &self.heard);
+                self.stand_ins.ask_every_node(cx, &self.claim, true);
+            }
             None if is_record_unsure => self.stand_ins.ask_every_node(cx, &self.claim, true),
             _ => {}
         }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use candor_store::{Epoch, Run};
 
+use super::other_site::OtherSite;
 use super::stand_ins::Inquiry;
 use super::{Evidence, Heard, WaitReason, Waiting};
 use crate::context::Context;
@@ -29,6 +30,9 @@ const NEAR_BYTES: u64 = 16 << 20;
 pub(crate) struct Canvass {
     others: BTreeMap<NodeId, (Standing, Duration)>,
     stand_ins: Inquiry,
+    /// Only to show an operator what a forcing would keep.
+    pub(super) for_forcing: Inquiry,
+    other_site: OtherSite,
     announced_at: Option<Duration>,
     began: Duration,
     refreshed_at: Duration,
@@ -44,6 +48,8 @@ impl Canvass {
         Self {
             others: BTreeMap::new(),
             stand_ins: Inquiry::default(),
+            for_forcing: Inquiry::default(),
+            other_site: OtherSite::default(),
             announced_at: None,
             began: cx.now,
             refreshed_at: cx.now,
@@ -71,12 +77,18 @@ impl Canvass {
         if let Answer::Holds { asker, holding } = answer
             && asker == (Epoch(0), cx.instance)
         {
-            self.stand_ins.holdings.insert(node, holding);
+            self.other_site.hear(node);
+            self.for_forcing.holdings.insert(node, holding.clone());
+            if self.stand_ins.has_asked(node) {
+                self.stand_ins.holdings.insert(node, holding);
+            }
         }
     }
 
     pub fn forget(&mut self, node: NodeId) {
         self.stand_ins.forget(node);
+        self.for_forcing.forget(node);
+        self.other_site.forget(node);
         self.others.remove(&node);
     }
 
@@ -128,7 +140,12 @@ impl Canvass {
         };
         // Forcing gives up a closing move, whose new copy then has no voice, unless it is brought in.
         heard.retain(|&node, _| claim.placement().has_voter(node));
+        let is_left_alone = cx.is_left_alone(&claim);
+        if is_left_alone {
+            self.stand_ins.ask_guarantors(cx, &claim, false);
+        }
         let evidence = Evidence {
+            is_left_alone,
             claim: &claim,
             noted_commit: cx.coordinator.noted_commit,
             copies: &heard,
@@ -142,6 +159,11 @@ impl Canvass {
         self.waiting = verdict.as_ref().err().cloned();
         if (self.waiting.as_ref()).is_some_and(|it| it.reason == WaitReason::LostLog) {
             self.stand_ins.ask_every_node(cx, &claim, false);
+        } else if self.waiting.is_some()
+            && (heard.len() >= 2 || is_left_alone)
+            && cx.since(self.began) >= FORGET_AFTER
+        {
+            self.for_forcing.ask_every_node(cx, &claim, false);
         }
         // A node that is waited for may start its copy only once the record names it.
         let is_behind = claim.placement_number > known.placement_number;
@@ -161,7 +183,12 @@ impl Canvass {
             .values()
             .filter(|standing| standing.disk_works)
             .count();
-        let permit = verdict.ok().filter(|_| working >= 2);
+        let mut permit = verdict.ok().filter(|_| working >= 2 || is_left_alone);
+        if permit.is_some()
+            && let Err(waiting) = self.other_site.ensure_answer(cx, &claim, &heard)
+        {
+            (permit, self.waiting) = (None, waiting);
+        }
         let Some(rank) = permit.and_then(|it| rank(cx, &claim, &heard, &it.chain)) else {
             self.possible_since = None;
             return;
@@ -269,6 +296,7 @@ fn rank(cx: &Context, known: &Assignment, heard: &Heard, chain: &[Run]) -> Optio
             !standing.is_filling,
             !standing.disk_lies,
             !cx.suspects(node),
+            !cx.is_far(node),
             !standing.has_pending_pages,
             node == known.preferred(),
             Reverse(preference),

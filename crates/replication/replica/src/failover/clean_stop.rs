@@ -31,6 +31,10 @@ pub struct CleanStop {
 /// Whether the copies that answer are known to hold every commit between them. Two must have followed
 /// that active or an earlier one, so an empty disk makes no pair with a copy that has been replaced unawares.
 pub(super) fn is_reached(record: &Assignment, heard: &Heard) -> bool {
+    is_reached_by(2, record, heard)
+}
+
+pub(super) fn is_reached_by(copies: usize, record: &Assignment, heard: &Heard) -> bool {
     let is_valid = |stop: &&CleanStop| !record.doubted && stop.epoch == record.published_epoch;
     let Some(stop) = record.clean_stop.as_deref().filter(is_valid) else {
         return false;
@@ -49,5 +53,5 @@ pub(super) fn is_reached(record: &Assignment, heard: &Heard) -> bool {
             && !its.lacks_past()
             && (Epoch(1)..stop.epoch).contains(&its.log_end().0)
     });
-    ends.len() + stopped_earlier.count() >= 2 && ends.iter().any(|&end| end >= stop.position)
+    ends.len() + stopped_earlier.count() >= copies && ends.iter().any(|&end| end >= stop.position)
 }

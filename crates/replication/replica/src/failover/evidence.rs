@@ -6,7 +6,7 @@ use candor_store::Epoch;
 use candor_store::sabotage::Sabotage;
 
 use super::stand_ins::{Holdings, StandInLog};
-use super::{Force, Heard, Permit, WaitReason, Waiting, rule};
+use super::{Force, Heard, Permit, WaitReason, Waiting, lone_copy, rule};
 use crate::vouch::{Tally, judge_with_votes};
 use crate::{Assignment, NodeId, NotedCommit};
 
@@ -18,6 +18,8 @@ pub struct Evidence<'a> {
     pub copies: &'a Heard,
     pub stand_ins: &'a Holdings,
     pub votes: Tally,
+    /// The site of both other copies was declared gone, so the claimant may go on by itself.
+    pub is_left_alone: bool,
     /// An operator's order to go on without what is missing.
     pub force: Option<Force>,
     /// `None` before the claim. Answers bind nobody then, and only show whether a claim is worth making.
@@ -30,7 +32,7 @@ pub struct Fenced<'a> {
     pub was_restored: bool,
     /// They never answer again.
     pub removed_nodes: &'a BTreeSet<NodeId>,
-    /// The nodes that may have saved a position at format level 5, and have not told it.
+    /// While the record names no stand-ins: the nodes that may have saved a commit, and have not told it.
     pub silent_third_parties: Vec<NodeId>,
 }
 
@@ -46,7 +48,7 @@ impl Evidence<'_> {
     /// | A pair has no trusted member, and is in other folders                | `NewFolders`          |
     /// | ... or cannot read its log                                           | `UnreadableLog`       |
     /// | ... or one of it is silent, and the log's end is not on record       | `MayHoldNewestMail`   |
-    /// | Only one copy answers                                                | `NoSecondCopy`        |
+    /// | Only one copy answers                                                | `NoSecondCopy`, unless it is left alone: see [`lone_copy::judge`] |
     /// | Two timelines, in no known order                                     | `TwoTimelines`        |
     /// | Copies and stand-ins together lack a commit that anyone knows of     | `LostLog`             |
     /// | No two copies agree on the best log                                  | `Forked`              |
@@ -63,7 +65,7 @@ impl Evidence<'_> {
         let stand_in_log = StandInLog::of(self.stand_ins, claim, copies);
         let wait = |reason, nodes| Err(Waiting { reason, nodes });
         if let Some(force) = self.force {
-            return force.judge(claim, copies, &stand_in_log.runs);
+            return force.judge(claim, copies, &stand_in_log.runs, self.is_left_alone);
         }
         if self.fenced.as_ref().is_some_and(|it| it.was_restored) && self.has_three_empty_copies() {
             return wait(
@@ -71,8 +73,15 @@ impl Evidence<'_> {
                 copies.keys().copied().collect(),
             );
         }
-        let judge_copies =
-            |claim: &Assignment| rule::judge(claim, self.noted_commit, copies, &stand_in_log);
+        let judge_copies = |claim: &Assignment| match self.is_left_alone {
+            true => lone_copy::judge(
+                claim,
+                self.noted_commit,
+                copies,
+                (self.stand_ins, &stand_in_log),
+            ),
+            false => rule::judge(claim, self.noted_commit, copies, &stand_in_log),
+        };
         let mut silent = self.silent_third_parties();
         match judge_with_votes(claim, copies, &self.votes, judge_copies) {
             Err(Waiting { reason, nodes }) if reason == WaitReason::LostLog => {
@@ -87,6 +96,10 @@ impl Evidence<'_> {
             {
                 wait(WaitReason::NoThirdParty, silent)
             }
+            Ok(permit) => Ok(Permit {
+                wants_third: permit.wants_third && !self.is_left_alone,
+                ..permit
+            }),
             verdict => verdict,
         }
     }
@@ -100,6 +113,8 @@ impl Evidence<'_> {
 
     fn silent_third_parties(&self) -> Vec<NodeId> {
         let mut nodes = BTreeSet::from_iter(self.claim.nodes_that_may_stand_in());
+        // The last active's node has its own files.
+        nodes.extend(self.claim.stand_ins.as_ref().map(|_| self.claim.active));
         nodes.retain(|it| !self.stand_ins.contains_key(it) && !Sabotage::SkipSilentStandIn.is_on());
         if let Some(fenced) = &self.fenced {
             nodes.retain(|node| !fenced.removed_nodes.contains(node));

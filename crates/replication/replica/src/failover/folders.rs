@@ -44,7 +44,10 @@ pub(super) fn missing(
         Folder::Former | Folder::New => true,
     };
     let pair = pairs.iter().find(|pair| pair.iter().all(is_replaced));
-    pair.map_or_else(Vec::new, |pair| pair.to_vec())
+    let mut nodes = pair.map_or_else(Vec::new, |pair| pair.to_vec());
+    // An active that serves alone is a pair with itself.
+    nodes.dedup();
+    nodes
 }
 
 /// The same, where read errors are what may hide a commit from one copy of a pair, or from both.

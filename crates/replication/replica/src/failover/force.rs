@@ -11,6 +11,7 @@ use candor_store::sabotage::Sabotage;
 use candor_store::{Epoch, Position, Run};
 use serde::{Deserialize, Serialize};
 
+use super::stand_ins::{Holdings, StandInLog};
 use super::{Heard, Permit, WaitReason, Waiting, chain, rule};
 use crate::context::Context;
 use crate::roles::Role;
@@ -46,10 +47,14 @@ pub struct Loss {
     /// The new copy of a move has the best log, and takes the place of another.
     #[serde(default)]
     pub brings_in: Option<Move>,
+    /// Where the log ends with what the stand-ins hold. An order does not count on it, since their files may fail.
+    /// Older releases know no such field, so it is asked for apart.
+    #[serde(skip)]
+    pub kept_with_stand_ins: Position,
 }
 
 impl Loss {
-    fn new(cx: &Context, heard: &Heard) -> Option<Self> {
+    fn new(cx: &Context, heard: &Heard, stand_ins: &Holdings) -> Option<Self> {
         let (known, noted) = (cx.coordinator.known.as_ref()?, cx.coordinator.noted_commit);
         let brings_in = joining_with_best_log(cx, known, heard);
         let mut copies = cx.placement.copies.clone();
@@ -61,6 +66,12 @@ impl Loss {
         unbroken.values_mut().for_each(|its| its.islands.clear());
         let best = chain::best(&unbroken, known.published_epoch);
         let (kept_epoch, kept) = rank(&best, known.published_epoch);
+        let next = Assignment {
+            epoch: Epoch(known.epoch.0.saturating_add(1)),
+            ..known.clone()
+        };
+        let on_stand_ins = StandInLog::of(stand_ins, &next, heard);
+        let with_stand_ins = chain::best_with(&unbroken, &on_stand_ins.runs, known.published_epoch);
         let known_commit = rule::known_commit(&best, known.known_commit(noted), heard);
         // A trusted copy holds all that it ever had.
         let with_evidence = heard.iter().filter(|(_, its)| {
@@ -77,13 +88,14 @@ impl Loss {
             published_epoch: known.published_epoch,
             kept_epoch,
             kept,
-            known_commit,
+            known_commit: known_commit.max(on_stand_ins.known_commit),
             noted,
             lacks_pages: (heard.values())
                 .filter(|its| rank(&its.runs, known.published_epoch) == (kept_epoch, kept))
                 .all(|its| its.has_pending_pages),
             with_evidence: with_evidence.map(|(&node, _)| node).collect(),
             brings_in,
+            kept_with_stand_ins: rank(&with_stand_ins, known.published_epoch).1,
         })
     }
 
@@ -155,13 +167,18 @@ impl Force {
         claim: &Assignment,
         heard: &Heard,
         on_stand_ins: &[Run],
+        is_left_alone: bool,
     ) -> Result<Permit, Waiting> {
         let chain = chain::best_with(heard, on_stand_ins, claim.published_epoch);
         let reason = match heard.len() {
-            ..2 => WaitReason::NoSecondCopy,
+            ..2 if !is_left_alone => WaitReason::NoSecondCopy,
+            // No other copy can fence it.
+            _ if claim.serves_alone() && !heard.contains_key(&claim.active) => {
+                WaitReason::MayHoldNewestMail
+            }
             _ if rank(&chain, claim.published_epoch) < self.keeps => WaitReason::LostLog,
             _ => {
-                let wants_third = heard.len() < claim.copies.len();
+                let wants_third = heard.len() < claim.copies.len() && !is_left_alone;
                 return Ok(Permit {
                     chain,
                     wants_third,
@@ -295,7 +312,14 @@ impl Role {
             }
             Self::Passive(_) => return None,
         };
-        Loss::new(cx, &heard).filter(|_| waiting.reason != WaitReason::NoCoordinator)
+        let is_futile =
+            [WaitReason::NoCoordinator, WaitReason::NoSecondSite].contains(&waiting.reason);
+        let stand_ins = match self {
+            Self::Leaderless(canvass) => &canvass.for_forcing.holdings,
+            Self::Candidate(candidate) => &candidate.stand_ins.holdings,
+            _ => &Holdings::new(),
+        };
+        Loss::new(cx, &heard, stand_ins).filter(|_| !is_futile)
     }
 }
 

@@ -7,6 +7,7 @@
 //!    `evidence` that it judges. It gathers the best `chain` of log.
 //! 3. It opens the epoch, and goes on as an active that publishes itself once a passive has that.
 //!
+//! A `lone_copy`, whose two others are in a site that is gone, takes these steps by itself.
 //! Where the rule cannot be met, an operator can `force` the same steps without it.
 
 mod candidate;
@@ -18,6 +19,8 @@ mod evidence;
 mod folders;
 mod force;
 mod lineage;
+mod lone_copy;
+mod other_site;
 mod rule;
 mod saved_commits;
 mod stand_ins;

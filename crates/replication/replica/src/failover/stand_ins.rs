@@ -10,7 +10,7 @@ use super::{Heard, chain};
 use crate::context::Context;
 use crate::stand_in::{Holding, Request};
 use crate::standing::common_end;
-use crate::{Assignment, NodeId};
+use crate::{Assignment, NodeId, NotedCommit};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
 
@@ -27,8 +27,7 @@ pub(crate) struct StandInLog {
 impl StandInLog {
     /// Log of another timeline was kept or given up by a forcing, and a stand-in never begins one.
     pub fn of(holdings: &Holdings, claim: &Assignment, heard: &Heard) -> Self {
-        let ends = heard.values().map(|its| its.log_end().0);
-        let latest = ends.fold(claim.published_epoch, Epoch::max);
+        let latest = latest_epoch(claim, heard);
         let counts = |epoch: Epoch| {
             epoch < claim.epoch
                 && !latest.starts_timeline(epoch)
@@ -47,6 +46,11 @@ impl StandInLog {
             known_commit: commits.max().unwrap_or_default(),
         }
     }
+}
+
+fn latest_epoch(claim: &Assignment, heard: &Heard) -> Epoch {
+    let ends = heard.values().map(|its| its.log_end().0);
+    ends.fold(claim.published_epoch, Epoch::max)
 }
 
 /// Whether the best log with these runs lacks commits that the copies' own best log has. No copy could
@@ -97,6 +101,30 @@ impl Inquiry {
     pub fn ask_every_node(&mut self, cx: &mut Context, claim: &Assignment, is_claimed: bool) {
         let nodes = Vec::from_iter(cx.up.iter().copied().chain([cx.me]));
         self.ask(cx, nodes, claim, is_claimed);
+    }
+
+    /// A copy that has led, and has kept running, needs none of them.
+    pub fn ask_guarantors(&mut self, cx: &mut Context, claim: &Assignment, is_claimed: bool) {
+        if !(claim.active == cx.me && cx.trusted && claim.names(cx.me, cx.instance)) {
+            let nodes = claim.guarantor_stand_ins().map(|it| it.0);
+            self.ask(cx, nodes, claim, is_claimed);
+        }
+    }
+
+    pub fn has_asked(&self, node: NodeId) -> bool {
+        self.asked_at.contains_key(&node)
+    }
+
+    /// A commit that only a stand-in knows of outlasts this claim. The usual rule then takes it up on every
+    /// copy that hears this one, so none claims again in vain, and a forcing shows the loss.
+    pub fn remember_commit(&self, cx: &mut Context, claim: &Assignment, heard: &Heard) {
+        if !latest_epoch(claim, heard).starts_timeline(cx.store.end().last.epoch) {
+            cx.told_commit = cx.told_commit.max(NotedCommit {
+                timeline: cx.store.timeline(),
+                position: StandInLog::of(&self.holdings, claim, heard).known_commit,
+                unix_seconds: 0,
+            });
+        }
     }
 
     pub fn awaits_node_in_reach(&self, cx: &Context) -> bool {

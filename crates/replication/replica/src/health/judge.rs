@@ -8,13 +8,14 @@
 //! those that nodes have lately had, and this node has gone on writing meanwhile.
 //! In a large fleet a silence also takes the vote from an earlier suspect, whose databases have left.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::gauges::{STORM_PAGES, Vitals, millis};
 use super::history::RecentFigures;
-use super::losses::{Losses, PacketCounts};
-use super::spells::{REMEMBER_FOR, SHORTEST_WAIT, Spell, Spells};
+use super::losses::PacketCounts;
+use super::partner::{Partner, PerSymptom, STRUCK_TIME_FOR_VOTE, Strikes};
+use super::spells::{LONGEST_HICCUP, REMEMBER_FOR, SHORTEST_WAIT, Spell, Spells};
 use super::votes::Vote;
 use super::{BUSY_TICK, Evidence, Symptom};
 use crate::NodeId;
@@ -26,11 +27,12 @@ const NOTICEABLE_WAIT_MS: u32 = 40;
 const NOTICEABLE_LATENESS_MS: u32 = 35;
 const NOTICEABLE_LOST_PER_THOUSAND: u32 = 20;
 const TIMES_WORSE_THAN_PEERS: u32 = 4;
-/// Strikes are counted as time: each is one busy tick. This much brings the vote.
-const STRUCK_TIME_FOR_VOTE: Duration = Duration::from_millis(700);
-/// No shorter spell brings the vote. See journal/noticing-sooner.md for these three.
-const SPELL_FOR_VOTE: Duration = Duration::from_millis(150);
-/// The same, until this node has run for long enough to know what is usual.
+/// No shorter spell brings the vote. See journal/noticing-sooner.md for these.
+const SPELL_FOR_VOTE: Duration = LONGEST_HICCUP;
+/// Except among machines that have had no hiccups, in so many ticks or more.
+const SPELL_FOR_VOTE_IF_QUIET: Duration = Duration::from_millis(50);
+const TICKS_TO_KNOW_QUIET: u64 = 1000;
+/// The least, until this node has run for long enough to know what is usual.
 const SPELL_FOR_VOTE_AFTER_START: Duration = Duration::from_millis(300);
 const TIMES_LONGER_THAN_USUAL: u32 = 3;
 /// Among so many, the one with the longest spell does not say what is usual. Or one noisy node
@@ -46,9 +48,9 @@ const DEATH_SHOWS_WITHIN: Duration = Duration::from_millis(1_500);
 const SYMPTOM_MOVES_WITHIN: Duration = Duration::from_secs(5);
 /// Then the load is to blame, and that much is excused in every node for this long.
 const EXCUSE_LASTS: Duration = Duration::from_secs(600);
+/// On a long link, a ping may queue behind mail that takes several round trips to send.
+const ROUND_TRIPS_A_PING: u32 = 3;
 const MAX_UNANSWERED_PINGS: usize = 64;
-
-type PerSymptom<T> = [T; Symptom::ALL.len()];
 
 #[derive(Default)]
 pub(super) struct Judge {
@@ -61,28 +63,9 @@ pub(super) struct Judge {
     verdict: Option<Verdict>,
     /// The figure, and until when.
     excuses: PerSymptom<(u32, Duration)>,
-    last_ping: u64,
+    /// Each numbers its pings.
+    ticks: u64,
     ticked_at: Duration,
-}
-
-#[derive(Default)]
-struct Partner {
-    /// Their numbers, and when they left.
-    unanswered: VecDeque<(u64, Duration)>,
-    /// The worst since the last tick.
-    figures: PerSymptom<Option<u32>>,
-    is_busy: bool,
-    /// On the way to it.
-    losses: Losses,
-    histories: PerSymptom<RecentFigures>,
-    strikes: PerSymptom<Strikes>,
-    spells: Spells,
-}
-
-#[derive(Clone, Copy, Default)]
-struct Strikes {
-    time: Duration,
-    last: Option<(Duration, Evidence)>,
 }
 
 struct Verdict {
@@ -119,6 +102,12 @@ impl Judge {
             .take_if(|it| it.against == node && now < it.cast_at + DEATH_SHOWS_WITHIN);
     }
 
+    pub fn heed_distances(&mut self, distance_to: impl Fn(NodeId) -> Duration) {
+        for (&node, partner) in &mut self.partners {
+            partner.time_for_distance = distance_to(node) * ROUND_TRIPS_A_PING;
+        }
+    }
+
     pub fn lost_per_thousand(&self, to: NodeId) -> u32 {
         (self.partners.get(&to)).map_or(0, |partner| partner.losses.per_thousand())
     }
@@ -137,7 +126,9 @@ impl Judge {
         };
         let mut round_trip = None;
         while let Some((_, sent_at)) = partner.unanswered.pop_front_if(|it| it.0 <= number) {
-            round_trip = Some(millis(now.saturating_sub(sent_at)));
+            round_trip = Some(millis(
+                now.saturating_sub(sent_at + partner.time_for_distance),
+            ));
         }
         partner.is_busy = vitals.is_busy;
         for (symptom, worst) in Symptom::ALL.into_iter().zip(&mut partner.figures) {
@@ -182,22 +173,49 @@ impl Judge {
     }
 
     fn stands_out(&self, now: Duration, node: NodeId, spell: Spell) -> bool {
+        // A node that has written nothing cannot tell whether it would have waited too.
+        self.wrote_at >= spell.began_at + SHORTEST_WAIT
+            && spell.length >= self.spell_for_vote(now, node)
+    }
+
+    /// How long that node's latest spell must be.
+    fn spell_for_vote(&self, now: Duration, node: NodeId) -> Duration {
+        let usual = |longest: fn(&Spells, Duration, usize) -> Duration| {
+            let partners = self.partners.iter();
+            let mut all = Vec::from_iter(
+                partners.map(|(&other, it)| longest(&it.spells, now, usize::from(other == node))),
+            );
+            all.sort_unstable();
+            if all.len() >= PARTNERS_TO_LEAVE_ONE_OUT {
+                all.pop();
+            }
+            (all.into_iter()).fold(longest(&self.own_spells, now, 0), Duration::max)
+                * TIMES_LONGER_THAN_USUAL
+        };
         let least = match self.first_ticked_at {
+            Some(_) if self.ticks >= TICKS_TO_KNOW_QUIET => {
+                usual(Spells::longest_hiccup).clamp(SPELL_FOR_VOTE_IF_QUIET, SPELL_FOR_VOTE)
+            }
             Some(at) if now >= at + REMEMBER_FOR => SPELL_FOR_VOTE,
             _ => SPELL_FOR_VOTE_AFTER_START,
         };
-        let mut longest = Vec::from_iter(
-            (self.partners.iter())
-                .map(|(&other, it)| it.spells.longest(now, usize::from(other == node))),
-        );
-        longest.sort_unstable();
-        if longest.len() >= PARTNERS_TO_LEAVE_ONE_OUT {
-            longest.pop();
+        least.max(usual(Spells::longest))
+    }
+
+    /// Whether a partner is silent, and may have earned the vote well before the next tick.
+    pub fn should_look_sooner(&self, now: Duration) -> bool {
+        let is_silent = |it: &Partner| it.silence_ms(now) >= Some(millis(SHORTEST_WAIT));
+        let mut silent = self.partners.iter().filter(|it| is_silent(it.1));
+        self.verdict.is_none() && silent.any(|it| self.spell_for_vote(now, *it.0) < SPELL_FOR_VOTE)
+    }
+
+    pub fn note_silences(&mut self, now: Duration) {
+        let silences =
+            (self.partners.iter()).filter_map(|(&node, it)| Some((it.silence_ms(now)?, node)));
+        // The shortest first, so that the longest is judged against them.
+        for (silent_ms, node) in BTreeSet::from_iter(silences) {
+            self.note_wait(now, node, Symptom::Link, silent_ms);
         }
-        let usual = (longest.into_iter()).fold(self.own_spells.longest(now, 0), Duration::max);
-        // A node that has written nothing cannot tell whether it would have waited too.
-        self.wrote_at >= spell.began_at + SHORTEST_WAIT
-            && spell.length >= least.max(usual * TIMES_LONGER_THAN_USUAL)
     }
 
     pub fn partners(&self) -> impl Iterator<Item = NodeId> {
@@ -259,15 +277,10 @@ impl Judge {
                 );
             }
         }
-        let silences =
-            (self.partners.iter()).filter_map(|(&node, it)| Some((it.silence_ms(now)?, node)));
-        // The shortest first, so that the longest is judged against them.
-        for (silent_ms, node) in BTreeSet::from_iter(silences) {
-            self.note_wait(now, node, Symptom::Link, silent_ms);
-        }
+        self.note_silences(now);
         self.review_verdict(now);
-        self.last_ping += 1;
-        let (number, mut pings) = (self.last_ping, Vec::new());
+        self.ticks += 1;
+        let (number, mut pings) = (self.ticks, Vec::new());
         for (&node, partner) in &mut self.partners {
             let Some(packets) = link(node) else {
                 continue;
@@ -371,38 +384,6 @@ impl Partner {
             cast_at: now,
             is_reviewed: false,
         })
-    }
-
-    fn unanswered_ms(&self, now: Duration) -> Option<u32> {
-        (self.unanswered.front()).map(|&(_, at)| millis(now.saturating_sub(at)))
-    }
-
-    /// One ping may have been lost, so each speaks only for a busy tick.
-    fn silence_ms(&self, now: Duration) -> Option<u32> {
-        let most = millis(BUSY_TICK * self.unanswered.len() as u32);
-        Some(self.unanswered_ms(now)?.min(most))
-    }
-
-    /// A ping that is still unanswered counts with its age.
-    fn end_tick(&mut self, now: Duration, faded: Duration) -> PerSymptom<Option<u32>> {
-        let mut figures = std::mem::take(&mut self.figures);
-        let age = self.unanswered_ms(now);
-        figures[Symptom::Link as usize] = figures[Symptom::Link as usize].max(age);
-        for (history, figure) in self.histories.iter_mut().zip(figures) {
-            history.add(now, figure);
-        }
-        for strikes in &mut self.strikes {
-            strikes.time = strikes.time.saturating_sub(faded);
-        }
-        figures
-    }
-
-    /// When it last showed a symptom that is more than chance, and the one that explains the rest.
-    fn diagnosis(&self) -> Option<(Duration, Evidence)> {
-        let serious = (self.strikes.iter()).filter(|it| it.time >= STRUCK_TIME_FOR_VOTE / 3);
-        let serious = serious.filter_map(|strikes| strikes.last);
-        let seen_at = serious.clone().map(|(at, _)| at).max()?;
-        Some((seen_at, serious.map(|(_, evidence)| evidence).next()?))
     }
 }
 

@@ -3,6 +3,7 @@
 //!
 //! - `gauges` measures this node's own disk and processor.
 //! - `disks` names the copies that are not on its slow disk.
+//! - `distances` measures how far away the other sites are, so that distance is not taken for sickness.
 //! - `pace` remembers how long its requests take.
 //! - `judge` pings a few *partners*, compares them, and may vote against one.
 //! - `spells` times each run of waits for a node, so that a sudden sickness is seen at once.
@@ -11,20 +12,22 @@
 //! - `returns` paces the way back to this node of the databases that prefer it.
 
 mod disks;
+mod distances;
 mod gauges;
 mod history;
 mod judge;
 mod losses;
 mod pace;
+mod partner;
 mod passing;
 mod returns;
 mod spells;
+mod symptoms;
 #[cfg(test)]
 mod tests;
 mod votes;
 
-use std::collections::BTreeMap;
-use std::fmt;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,63 +35,26 @@ use candor_disk::DatabaseId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::NodeId;
+use crate::{NodeId, Sites};
 use disks::{Copies, DiskKey, Disks};
+use distances::{Distances, is_probe};
 use gauges::{Gauges, Vitals, millis};
 use judge::Judge;
 pub use losses::PacketCounts;
 use pace::{Pace, PaceGauge};
 use passing::PassingStalls;
 use returns::Returns;
+pub use symptoms::{Evidence, Suspicion, Symptom};
 use votes::{Vote, Votes};
 
 /// It does not divide 100 ms, so that pings cannot keep step with a processor quota.
 const BUSY_TICK: Duration = Duration::from_millis(60);
 const IDLE_TICK: Duration = Duration::from_millis(500);
+/// Between two ticks, while a partner is silent on quiet machines.
+const LOOK_EVERY: Duration = Duration::from_millis(20);
+/// A new vote is repeated sooner, since the others judge by it how bad the stall is getting.
+const REPEAT_NEW_VOTE_AFTER: Duration = Duration::from_millis(120);
 const REPEAT_VOTE_EVERY: Duration = Duration::from_millis(500);
-
-/// In the order in which they explain each other: a storm keeps the processor busy, and a starved
-/// processor makes links and disk look slow.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Symptom {
-    /// How many bad pages it has found in the last few seconds.
-    BadPages,
-    /// How late its timers ring, in milliseconds.
-    Processor,
-    /// How many packets in a thousand are lost, on the way to it or from it.
-    PacketLoss,
-    /// How long a ping takes, in milliseconds.
-    Link,
-    /// How long a write of the log takes, in milliseconds.
-    Disk,
-}
-
-impl Symptom {
-    pub const ALL: [Self; 5] = [
-        Self::BadPages,
-        Self::Processor,
-        Self::PacketLoss,
-        Self::Link,
-        Self::Disk,
-    ];
-}
-
-/// A node's figure beside its peers', as of the last time that it stood out.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Evidence {
-    pub symptom: Symptom,
-    pub measured: u32,
-    pub peers: u32,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Suspicion {
-    pub evidence: Evidence,
-    pub voters: Vec<NodeId>,
-    /// When two of them last saw the symptom. Suspicion outlasts that by some seconds.
-    pub seen_at: Duration,
-}
 
 /// What nodes, rather than copies, say to each other. Any may be lost.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -111,12 +77,14 @@ enum Content {
     Vote(Option<Vote>),
     /// One of its disks is slow, and these copies are on others. Level 4.
     QuickCopies(Copies),
+    /// The receiver's site is far. It goes only with the answer to a probe, which older releases never send.
+    YourSiteIsFar,
 }
 
 #[derive(Default)]
 pub struct HealthActions {
     pub messages: Vec<(NodeId, HealthMessage)>,
-    /// Other nodes are suspects now, so each copy should get [`crate::Input::HealthChanged`].
+    /// Other nodes are suspects now, or one has lost its excuse. So each copy should get [`crate::Input::HealthChanged`].
     pub has_changed: bool,
 }
 
@@ -130,15 +98,18 @@ struct State {
     nodes: Vec<NodeId>,
     gauges: Gauges,
     disks: Disks,
+    distances: Distances,
     pace: PaceGauge,
     judge: Judge,
     votes: Votes,
     passing: PassingStalls,
     returns: Returns,
-    /// The last vote that the others were told of, and when.
-    told: Option<(NodeId, Duration)>,
+    /// The last vote that the others were told of, and when they were first and last told.
+    told: Option<(NodeId, Duration, Duration)>,
     suspects: BTreeMap<NodeId, Suspicion>,
     tick_due_at: Option<Duration>,
+    /// The next call comes before the tick is due, to look at the silent partners.
+    is_looking: bool,
 }
 
 /// A write of the log that is under way. One that is merely dropped is not measured.
@@ -167,11 +138,23 @@ impl Health {
     ) -> (HealthActions, Duration) {
         let state = &mut *self.0.lock();
         let mut actions = HealthActions::default();
+        if let Some(due_at) = state.tick_due_at.filter(|&at| state.is_looking && now < at) {
+            state.judge.note_silences(now);
+            state.tell_vote(now, &mut actions);
+            state.count_votes(now, &mut actions);
+            return (actions, state.shorten(due_at - now, now));
+        }
         let lateness = now.saturating_sub(state.tick_due_at.unwrap_or(now));
         let own = state.gauges.sample(now, lateness);
         state.judge.note_own_wait(now, lateness);
         state.note_own_write(now);
         state.tell_quick_copies(now, &mut actions);
+        if let Some(me) = state.me {
+            let is_up = |node| link(node).is_some();
+            for (node, number) in state.distances.tick(now, me, &state.nodes, is_up) {
+                actions.send(node, Content::Ping(number));
+            }
+        }
         for (partner, number) in state.judge.tick(now, own, link) {
             actions.send(partner, Content::Ping(number));
         }
@@ -182,11 +165,11 @@ impl Health {
             false => IDLE_TICK,
         };
         state.tick_due_at = Some(now + wait);
-        (actions, wait)
+        (actions, state.shorten(wait, now))
     }
 
     pub fn receive(&self, now: Duration, from: NodeId, message: HealthMessage) -> HealthActions {
-        let mut state = self.0.lock();
+        let state = &mut *self.0.lock();
         let mut actions = HealthActions::default();
         match message.0 {
             Content::Ping(number) => {
@@ -199,6 +182,14 @@ impl Health {
                     unfinished_write_ms: state.gauges.unfinished_write(now).map_or(0, millis),
                 };
                 actions.send(from, pong);
+                if is_probe(number) && state.distances.finds_far(from) {
+                    actions.send(from, Content::YourSiteIsFar);
+                }
+            }
+            Content::YourSiteIsFar => state.distances.hear_that_this_site_is_far(now),
+            Content::Pong { number, .. } if is_probe(number) => {
+                state.distances.answered(now, from, number);
+                state.judge.heed_distances(|node| state.distances.to(node));
             }
             Content::Pong {
                 number,
@@ -243,7 +234,27 @@ impl Health {
     }
 
     pub fn peer_down(&self, now: Duration, node: NodeId) {
-        self.0.lock().judge.peer_down(now, node);
+        let mut state = self.0.lock();
+        state.judge.peer_down(now, node);
+        state.distances.peer_down(node);
+    }
+
+    pub fn set_sites(&self, sites: Sites) {
+        self.0.lock().distances.set_sites(sites);
+    }
+
+    pub fn are_apart(&self, one: NodeId, other: NodeId) -> bool {
+        self.0.lock().distances.sites().are_apart(one, other)
+    }
+
+    /// The round trip to that node's site, without queues. Zero within this site, and while it is unknown.
+    pub fn distance_to(&self, node: NodeId) -> Duration {
+        self.0.lock().distances.to(node)
+    }
+
+    /// The nodes of a site that is far from two others that are near each other. This node may be one.
+    pub fn far_nodes(&self) -> Arc<BTreeSet<NodeId>> {
+        self.0.lock().distances.far_nodes.clone()
     }
 
     pub fn suspects(&self) -> BTreeMap<NodeId, Suspicion> {
@@ -302,9 +313,8 @@ impl Health {
     }
 
     /// Whether that suspect should keep its actives for now, since its stall is likely to pass.
-    pub(crate) fn may_pass(&self, suspect: NodeId, now: Duration) -> bool {
-        let state = self.0.lock();
-        state.passing.may_pass(now, suspect, state.nodes.len())
+    pub(crate) fn may_pass(&self, suspect: NodeId) -> bool {
+        self.0.lock().passing.may_pass(suspect)
     }
 
     /// Whether a copy that has been following since then may take its database back now.
@@ -314,6 +324,12 @@ impl Health {
 }
 
 impl State {
+    /// How soon to be called again, if the next tick is due after `wait`.
+    fn shorten(&mut self, wait: Duration, now: Duration) -> Duration {
+        self.is_looking = wait > LOOK_EVERY && self.judge.should_look_sooner(now);
+        if self.is_looking { LOOK_EVERY } else { wait }
+    }
+
     fn tell_quick_copies(&mut self, now: Duration, actions: &mut HealthActions) {
         for (&database, &began_at) in &self.gauges.log_writes_began_at {
             self.disks.note_write(database, began_at, now);
@@ -337,9 +353,16 @@ impl State {
         };
         self.votes.hear(now, me, vote);
         let against = vote.map(|vote| vote.against);
-        let is_due = |(_, at)| now >= at + REPEAT_VOTE_EVERY;
-        if against != self.told.map(|(node, _)| node) || self.told.is_some_and(is_due) {
-            self.told = against.map(|node| (node, now));
+        let is_due = |(_, first_at, at): (_, Duration, Duration)| {
+            now >= at + (at - first_at).clamp(REPEAT_NEW_VOTE_AFTER, REPEAT_VOTE_EVERY)
+        };
+        let is_new = against != self.told.map(|it| it.0);
+        if is_new || self.told.is_some_and(is_due) {
+            let first_at = self
+                .told
+                .filter(|_| !is_new)
+                .map_or(now, |it| it.1.min(now));
+            self.told = against.map(|node| (node, first_at, now));
             for &node in self.nodes.iter().filter(|&&it| it != me) {
                 actions.send(node, Content::Vote(vote));
             }
@@ -351,7 +374,7 @@ impl State {
         actions.has_changed = !suspects.keys().eq(self.suspects.keys());
         let is_suspect = self.me.is_some_and(|me| suspects.contains_key(&me));
         self.returns.note_suspicion(is_suspect, now);
-        self.passing.note(now, &suspects);
+        actions.has_changed |= self.passing.note(now, &suspects);
         self.suspects = suspects;
     }
 }
@@ -375,25 +398,5 @@ impl LogWrite {
 impl Drop for LogWrite {
     fn drop(&mut self) {
         self.health.0.lock().gauges.forget_log_write(self.database);
-    }
-}
-
-impl fmt::Display for Symptom {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.serialize(f)
-    }
-}
-
-impl fmt::Display for Evidence {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (own, peers) = (self.measured, self.peers);
-        match self.symptom {
-            Symptom::Processor => write!(f, "its work waits {own} ms for a processor"),
-            Symptom::PacketLoss => write!(f, "its links lose {own} packets in 1,000"),
-            Symptom::Link => write!(f, "it takes {own} ms to answer a ping"),
-            Symptom::Disk => write!(f, "its disk takes {own} ms to write the log"),
-            Symptom::BadPages => write!(f, "its disk gave {own} bad pages within seconds"),
-        }?;
-        write!(f, ", against {peers} on other nodes")
     }
 }

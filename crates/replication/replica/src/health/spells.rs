@@ -10,6 +10,9 @@ pub(super) const SHORTEST_WAIT: Duration = Duration::from_millis(25);
 /// Waits are seen only at ticks, so a break must be longer than a busy tick to end a spell.
 const LONGEST_BREAK: Duration = Duration::from_millis(90);
 pub(super) const REMEMBER_FOR: Duration = Duration::from_secs(30);
+/// A spell under this length is a *hiccup*. Those are rare on quiet machines, so they are remembered longer.
+pub(super) const LONGEST_HICCUP: Duration = Duration::from_millis(150);
+const REMEMBER_HICCUPS_FOR: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy)]
 pub(super) struct Spell {
@@ -30,7 +33,8 @@ impl Spells {
         if wait < SHORTEST_WAIT {
             return None;
         }
-        self.0.retain(|it| now < it.last_seen_at + REMEMBER_FOR);
+        let is_old = |it: &mut Spell| now >= it.last_seen_at + REMEMBER_HICCUPS_FOR;
+        while self.0.pop_front_if(is_old).is_some() {}
         let began_at = now.saturating_sub(wait);
         let goes_on = |it: &mut Spell| began_at <= it.last_seen_at + LONGEST_BREAK;
         let mut spell = self.0.pop_back_if(goes_on).unwrap_or(Spell {
@@ -53,8 +57,26 @@ impl Spells {
 
     /// Of those that are remembered, without so many of the latest.
     pub fn longest(&self, now: Duration, skipped: usize) -> Duration {
-        let spells = self.0.iter().rev().skip(skipped);
-        let usual = spells.filter(|it| !it.is_sickness && now < it.last_seen_at + REMEMBER_FOR);
+        let usual = self
+            .recent(now, skipped, REMEMBER_FOR)
+            .filter(|it| !it.is_sickness);
         usual.map(|it| it.length).max().unwrap_or_default()
+    }
+
+    /// The same over a longer time. One that was taken for sickness counts too, if it soon ended.
+    pub fn longest_hiccup(&self, now: Duration, skipped: usize) -> Duration {
+        let spells = self.recent(now, skipped, REMEMBER_HICCUPS_FOR);
+        let usual = spells.filter(|it| !it.is_sickness || it.length < LONGEST_HICCUP);
+        usual.map(|it| it.length).max().unwrap_or_default()
+    }
+
+    fn recent(
+        &self,
+        now: Duration,
+        skipped: usize,
+        time: Duration,
+    ) -> impl Iterator<Item = &Spell> {
+        let spells = self.0.iter().rev().skip(skipped);
+        spells.take_while(move |it| now < it.last_seen_at + time)
     }
 }

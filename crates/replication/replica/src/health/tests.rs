@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 
 use super::*;
 
+mod noise;
+
 const STEP: Duration = Duration::from_millis(20);
 const SECOND: Duration = Duration::from_secs(1);
 const DATABASE: DatabaseId = DatabaseId(0);
@@ -306,7 +308,7 @@ fn stalls_that_visit_every_node_soon_move_nothing_and_a_sickness_still_does() {
         let passive = fleet.machines[0].health.clone();
         while fleet.now < end {
             fleet.run_for(STEP);
-            loses |= passive.is_suspect(NodeId(node)) && !passive.may_pass(NodeId(node), fleet.now);
+            loses |= passive.is_suspect(NodeId(node)) && !passive.may_pass(NodeId(node));
         }
         assert!(passive.is_suspect(NodeId(node)));
         fleet.machines[node as usize].link_delay = Duration::ZERO;

@@ -12,6 +12,7 @@ use candor_store::{PAGE_BYTES, PageId, Patched, ReadId, claimed_version};
 use super::seed_window::{Rank, SeedGrant, SeedWork};
 use super::{BATCH_PAGES, PEER_ANSWER_TIMEOUT, RepairSource, fetch_pages};
 use crate::NodeId;
+use crate::catch_up_budget::CatchUp;
 use crate::context::Context;
 
 /// Fewer are the fetcher's.
@@ -208,6 +209,10 @@ impl BulkSeed {
                 store.damage(page).is_some()
                     || (store.pending().contains(page.0) && !store.may_be_on_disk(page))
             });
+            // With only one other copy, the database's safety comes before the links between sites.
+            let is_urgent = rank(cx, 0).other_copies < 2;
+            let has_budget =
+                |peer: &&NodeId| is_urgent || cx.may_catch_up(CatchUp::PagesFetched, **peer);
             let runs_at = |peer: &&NodeId| {
                 let is_there =
                     |run: &&Run| matches!(run.stage, Stage::Asked(at, _) if at == **peer);
@@ -219,11 +224,19 @@ impl BulkSeed {
                 .skip(id as usize % 2)
                 .take(sources.len());
             if let Some(&peer) = in_turn
+                .filter(has_budget)
                 .min_by_key(runs_at)
                 .filter(|_| !run.pages.is_empty())
             {
                 cx.send(peer, fetch_pages(cx, id, &run.pages));
                 run.stage = Stage::Asked(peer, cx.now);
+                if !is_urgent {
+                    let bytes = (run.pages.len() * PAGE_BYTES) as u64;
+                    cx.count_catch_up(CatchUp::PagesFetched, peer, bytes);
+                }
+                self.runs.insert(id, run);
+            } else if !(run.pages.is_empty() || sources.is_empty()) {
+                // It waits for the budget.
                 self.runs.insert(id, run);
             }
         }

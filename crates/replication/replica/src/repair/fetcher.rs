@@ -1,7 +1,7 @@
 //! Getting this copy's pending pages, the most urgent first.
 //!
-//! A reader's page is asked of a peer first, which takes one round trip. The rest try the log first:
-//! it is no slower, and spares the healthy copy whatever part of a storm the ring still holds.
+//! A peer is asked first: it reads a run of pages in one I/O, where the log takes one or two for each
+//! message. The log goes first while the peers or their links are scarce, and this disk is not.
 
 mod archive;
 mod no_source;
@@ -15,9 +15,11 @@ use candor_disk::Buffer;
 use candor_store::{PageId, Patched, ReadId};
 
 use super::attempts::Attempts;
+use super::io_budget::count_ios;
 use super::pacer::{Grant, Supplier, Urgency};
 use super::{BATCH_PAGES, BulkSeed, PEER_ANSWER_TIMEOUT, RepairSource};
-use super::{fetch_pages, paced_as, prefers_log};
+use super::{fetch_pages, is_log_at_hand, page_ios};
+use crate::NodeId;
 use crate::context::Context;
 
 /// The pacer usually allows far fewer.
@@ -51,6 +53,8 @@ pub(crate) struct Fetcher {
     asked_a_peer: bool,
     is_seeded: bool,
     warned_peers_at: Option<Duration>,
+    /// When each peer last said that it has a page damaged too.
+    damaged_peers: BTreeMap<NodeId, Duration>,
 }
 
 impl Fetcher {
@@ -264,13 +268,17 @@ impl Fetcher {
         let mut peers = cx.page_sources();
         let first = self.turn.checked_rem(peers.len()).unwrap_or(0);
         peers.rotate_left(first);
-        peers.sort_by_key(|&peer| cx.is_last_choice(peer));
+        peers.sort_by_key(|&peer| (cx.is_last_choice(peer), self.is_damaged_too(cx, peer)));
+        let mut last_choices = peers.clone();
+        last_choices.retain(|&peer| cx.is_last_choice(peer) || self.is_damaged_too(cx, peer));
         let mut suppliers: Vec<_> = peers.into_iter().map(Supplier::Peer).collect();
+        // The few pages that hold up the log's reuse have that very log at hand.
+        let spares_peers = matches!(urgency, Urgency::FirstLogReuse | Urgency::LogReuse)
+            || cx.pacer.are_peers_scarce(cx.now);
         if cx.pacer.settings().log_rebuilds {
-            let place = if urgency <= Urgency::Reader {
-                suppliers.len()
-            } else {
-                0
+            let place = match spares_peers && urgency > Urgency::Reader {
+                true => 0,
+                false => suppliers.len(),
             };
             suppliers.insert(place, Supplier::Log);
         }
@@ -281,11 +289,13 @@ impl Fetcher {
                     .any(|&it| it != Supplier::Log && attempts.may_try(page, it))
             };
             let suits_the_log = || {
-                let is_last_resort = !prefers_log(cx, page) || attempts.needs_long_walk(page);
-                cx.store.is_worth_a_rebuild(page) && !(is_last_resort && has_peer())
+                let is_last_resort =
+                    !spares_peers || !is_log_at_hand(cx, page) || attempts.needs_long_walk(page);
+                super::is_worth_a_rebuild(cx, page) && !(is_last_resort && has_peer())
             };
-            // Room in a well peer's window comes sooner than a suspect's answer.
-            let is_suspect = |it| matches!(it, Supplier::Peer(node) if cx.is_last_choice(node));
+            // Room in a well peer's window comes sooner than a suspect's answer, or a damaged peer's.
+            let is_suspect =
+                |it| matches!(it, Supplier::Peer(node) if last_choices.contains(&node));
             let is_well_peer = |it| matches!(it, Supplier::Peer(_)) && !is_suspect(it);
             let has_well_peer =
                 || (suppliers.iter()).any(|&it| is_well_peer(it) && attempts.may_try(page, it));
@@ -308,18 +318,12 @@ impl Fetcher {
             self.send(cx, Supplier::Disk, failed, Urgency::FirstReader);
             return true;
         }
-        for (place, &supplier) in suppliers.iter().enumerate() {
+        for &supplier in &suppliers {
             let mut pages = pages.clone();
             pages.retain(|&page| can_try(&self.attempts, cx, page, supplier));
             pages.retain(|page| supplier != Supplier::Log || !self.rebuilding.contains(page));
-            let is_a_choice = !pages.is_empty();
             if self.send(cx, supplier, pages, urgency) {
                 return true;
-            }
-            // The log's window being full is no reason to load a peer.
-            if is_a_choice && (place, supplier, urgency) == (0, Supplier::Log, Urgency::Background)
-            {
-                return false;
             }
         }
         false
@@ -341,9 +345,16 @@ impl Fetcher {
         if pages.is_empty() || self.requests.len() >= limit {
             return false;
         }
-        let (paced_as, wanted) = (paced_as(cx, supplier, urgency, self.is_seeded), pages.len());
-        let Some(grant) = (cx.pacer).grant(supplier, paced_as, wanted.min(BATCH_PAGES), cx.now)
-        else {
+        pages.truncate(BATCH_PAGES);
+        let ios = match supplier {
+            Supplier::Log => count_ios(&pages, |&a, &b| cx.store.version(a) == cx.store.version(b)),
+            _ => page_ios(&pages),
+        };
+        let paced_as = match urgency {
+            Urgency::Background if self.is_seeded => Urgency::Unprotected,
+            other => other,
+        };
+        let Some(grant) = cx.pacer.grant(supplier, paced_as, &ios, cx.now) else {
             return false;
         };
         pages.truncate(grant.pages);

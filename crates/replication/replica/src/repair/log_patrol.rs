@@ -1,6 +1,5 @@
 //! Walks the retained log on the disk, and fills its holes from memory, a peer or a stand-in (I5).
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -8,15 +7,12 @@ use candor_store::{Finding, LogPoint, Lsn, Position, ReadId, Record};
 
 use super::scrub_queue::Turn;
 use crate::context::{BATCH_BYTES, Context};
-use crate::stand_in::{Answer, Request};
+use crate::stand_in::Request;
 use crate::{Message, NodeId};
 
 const PEER_ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// A question or its answer can be lost, so silence is not yet a no.
 const ASKS_PER_PEER: usize = 3;
-/// A stand-in that holds log says so to the active every second.
-const FORGET_STAND_IN_AFTER: Duration = Duration::from_secs(5);
-const SEARCH_AGAIN_AFTER: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Source {
@@ -54,9 +50,6 @@ pub(crate) struct LogPatrol {
     turn: Option<Turn>,
     /// The end of the last record that it has read or mended.
     passed: Option<LogPoint>,
-    /// When each stand-in last said that it holds log. Only an active hears that.
-    stand_ins: BTreeMap<NodeId, Duration>,
-    searched_at: Option<Duration>,
 }
 
 impl LogPatrol {
@@ -99,21 +92,6 @@ impl LogPatrol {
             true => (self.at, self.until, self.allowance) = (log.start, log.end, None),
             false => self.walk_from(Position(0)),
         }
-    }
-
-    /// A rebuild has met a hole at `position`. A stand-in fills holes only in a walk, so one begins.
-    pub fn search_stand_ins(&mut self, cx: &Context, position: Position) {
-        let is_due = (self.searched_at).is_none_or(|at| cx.since(at) >= SEARCH_AGAIN_AFTER);
-        if is_due && position >= cx.store.log_start() && !self.stand_ins_with_log(cx).is_empty() {
-            self.searched_at = Some(cx.now);
-            self.walk_from(Position(0));
-        }
-    }
-
-    fn stand_ins_with_log(&self, cx: &Context) -> Vec<Source> {
-        let recent = (self.stand_ins.iter())
-            .filter(|&(&node, &at)| cx.reaches(node) && cx.since(at) < FORGET_STAND_IN_AFTER);
-        recent.map(|(&node, _)| Source::StandIn(node)).collect()
     }
 
     /// Whether no walk has anything left to do before `position`.
@@ -215,7 +193,7 @@ impl LogPatrol {
                     .cloned()
                     .collect();
                 let peers = cx.peers().into_iter().filter(|peer| cx.up.contains(peer));
-                let mut untried = self.stand_ins_with_log(cx);
+                let mut untried = Vec::from_iter(cx.holders_of(self.at).map(Source::StandIn));
                 untried.extend(peers.map(Source::Peer));
                 self.stage = Stage::Asking {
                     untried: untried.repeat(ASKS_PER_PEER),
@@ -238,18 +216,18 @@ impl LogPatrol {
         self.answered(cx, Source::Peer(peer), from, records, boundary);
     }
 
-    pub fn hear_stand_in(&mut self, cx: &mut Context, node: NodeId, answer: &Answer) {
-        match answer {
-            Answer::StillHolds => _ = self.stand_ins.insert(node, cx.now),
-            Answer::Log { from, records } => {
-                // It may hold log of a fork that used the same epoch. The hash chain tells them apart.
-                let mut end = self.passed;
-                let follows = |it: &Record| end.replace(it.end()).is_some_and(|at| it.follows(&at));
-                let records = cx.parse(records.clone()).take_while(follows).collect();
-                self.answered(cx, Source::StandIn(node), *from, records, *from);
-            }
-            _ => {}
-        }
+    pub fn stand_in_answered(
+        &mut self,
+        cx: &mut Context,
+        node: NodeId,
+        from: Position,
+        records: impl Iterator<Item = Record>,
+    ) {
+        // It may hold log of a fork that used the same epoch. The hash chain tells them apart.
+        let mut end = self.passed;
+        let follows = |it: &Record| end.replace(it.end()).is_some_and(|at| it.follows(&at));
+        let records = records.take_while(follows).collect();
+        self.answered(cx, Source::StandIn(node), from, records, from);
     }
 
     fn answered(

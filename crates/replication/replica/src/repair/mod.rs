@@ -6,7 +6,8 @@
 //! - `lending` bridges a hole in the kept log with a peer's record, and `refill` saves such records.
 //! - `hedge` asks a peer for a page that this disk is merely late with.
 //! - `retention` keeps the log beyond the ring for as long as repair may need it.
-//! - `pacer` is shared by a node's copies, and keeps all that out of the way of mail.
+//! - `pacer` is shared by a node's copies, and keeps all that out of the way of mail, with a `window`
+//!   and an `io_budget` for each source.
 //! - `lies` says when a disk counts as one that keeps lying.
 //! - `cases` turns what happened to each faulty page into a record.
 //!
@@ -17,6 +18,7 @@ mod bulk_seed;
 mod cases;
 mod fetcher;
 mod hedge;
+mod io_budget;
 mod lending;
 mod lies;
 mod log_patrol;
@@ -30,6 +32,7 @@ mod seed_window;
 mod source;
 #[cfg(test)]
 mod tests;
+mod window;
 
 use std::time::Duration;
 
@@ -46,7 +49,6 @@ use lending::Lending;
 pub use lies::LyingSpell;
 use log_patrol::LogPatrol;
 pub use pacer::{Pacer, RepairSettings};
-use pacer::{Supplier, Urgency};
 use patrol::Patrol;
 use refill::Refill;
 use retention::Retention;
@@ -54,6 +56,7 @@ use source::Source;
 
 use crate::context::Context;
 use crate::message::Pages;
+use crate::stand_in::Answer;
 use crate::{Message, NodeId};
 
 /// The most pages in one request.
@@ -71,24 +74,22 @@ fn fetch_pages(cx: &Context, id: u64, pages: &[PageId]) -> Message {
     }
 }
 
-fn is_second_unsound(cx: &Context) -> bool {
-    cx.sound_through == Position(0) && !cx.store.is_complete()
+/// Whether this copy or a stand-in may have the page's last record.
+fn is_worth_a_rebuild(cx: &Context, page: PageId) -> bool {
+    cx.store.is_worth_a_rebuild(page)
+        || (cx.holders_of(cx.store.version(page).position).next()).is_some()
 }
 
-/// Whether a rebuild need not wait for the peers to fail. Segments come first only if those may well lack the page too.
-fn prefers_log(cx: &Context, page: PageId) -> bool {
+/// Whether a rebuild may go ahead of the peers. From segments it does only if those may well lack the page too.
+fn is_log_at_hand(cx: &Context, page: PageId) -> bool {
+    let is_second_unsound = cx.sound_through == Position(0) && !cx.store.is_complete();
     cx.store.version(page).position >= cx.store.log_start()
-        || (is_second_unsound(cx) && cx.store.may_rebuild(page))
+        || (is_second_unsound && cx.store.may_rebuild(page))
 }
 
-/// Background work hurries on a seeded copy, and on one that lacks pages while another is unsound too.
-/// That one does not hurry its peers, since the last sound copy carries the mail.
-fn paced_as(cx: &Context, supplier: Supplier, urgency: Urgency, is_seeded: bool) -> Urgency {
-    let is_local = matches!(supplier, Supplier::Disk | Supplier::Log);
-    match urgency == Urgency::Background && ((is_second_unsound(cx) && is_local) || is_seeded) {
-        true => Urgency::Unprotected,
-        false => urgency,
-    }
+/// For [`Pacer::grant`], if the pages are read from a page file.
+fn page_ios(pages: &[PageId]) -> Vec<usize> {
+    io_budget::count_ios(pages, |one, next| one.0 + 1 == next.0)
 }
 
 fn epochs_at(cx: &Context, positions: impl IntoIterator<Item = Position>) -> Vec<EpochId> {
@@ -109,8 +110,10 @@ pub(crate) struct Repair {
     pub patrol: Patrol,
     pub log_patrol: LogPatrol,
     pub retention: Retention,
-    /// The log's end when the disk was last blamed. A fault beyond it shows that it still lies.
+    /// The log's end when the disk was last blamed, by any of its copies. A fault beyond it shows that
+    /// it still lies.
     blamed_at: Position,
+    new_lies_heeded: Option<u64>,
     /// Bad pages from before this were damaged on another disk, and count as merely missing.
     pub brought_before: Position,
     /// It was idle when last advanced. Calls, appends and acknowledgements, which are most of what
@@ -172,11 +175,37 @@ impl Repair {
         if let Some(images) = self.source.rebuilt(cx, &self.fetcher, id, images) {
             self.fetcher.rebuilt(cx, id, images);
         }
-        // Only pages that are at risk have been through a whole round of sources.
         let holes = cx.store.take_holes();
-        if let Some(&newest) = holes.last().filter(|_| !cx.store.is_complete()) {
+        cx.ask_holders(&holes);
+        // Only pages that are at risk have been through a whole round of sources.
+        if !holes.is_empty() && !cx.store.is_complete() {
             Lending::ask_for_holes(cx, &holes);
-            self.log_patrol.search_stand_ins(cx, newest);
+        }
+    }
+
+    pub fn hear_stand_in(&mut self, cx: &mut Context, node: NodeId, answer: &Answer) {
+        match answer {
+            Answer::StillHolds { log, .. } => {
+                if cx.note_holder(node, log.clone()) {
+                    self.fetcher.start_afresh();
+                }
+                let mut pending = cx.store.pending().iter().map(PageId);
+                cx.holders.is_repairing = pending.any(|it| !self.fetcher.is_exhausted(it));
+            }
+            Answer::Lent(records) => {
+                cx.holders.answered(node);
+                if cx.store.borrow_changes(cx.parse(records.clone())) {
+                    self.fetcher.start_afresh();
+                }
+            }
+            Answer::Log { from, records } => {
+                let records = cx.parse(records.clone());
+                self.log_patrol.stand_in_answered(cx, node, *from, records);
+            }
+            Answer::Saved { .. }
+            | Answer::SavedCommit { .. }
+            | Answer::Holds { .. }
+            | Answer::Echo { .. } => {}
         }
     }
 
@@ -236,12 +265,21 @@ impl Repair {
         }
         cx.notice(crate::Notice::Fault(fault.clone()));
         self.patrol.sweep_around(cx, &fault);
-        let is_new_lie = fault.expected.position >= self.blamed_at;
-        cx.pacer.fault_found(cx.now, is_new_lie);
-        if is_new_lie {
+        if fault.expected.position >= self.blamed_at {
+            cx.pacer.note_new_lie(cx.now);
             self.blamed_at = cx.store.end().position;
+            self.new_lies_heeded = Some(cx.pacer.new_lies());
         }
         cx.cases.open(fault, cx.now);
+    }
+
+    /// The node's regular call. One fault strikes all the copies of a disk, and each may find its
+    /// part much later than the last did. That must not pass for a disk that lies again and again.
+    pub fn heed_blame(&mut self, cx: &Context) {
+        let lies = cx.pacer.new_lies();
+        if (self.new_lies_heeded.replace(lies)).is_some_and(|it| it != lies) {
+            self.blamed_at = cx.store.end().position;
+        }
     }
 
     /// Every source that is up has failed the page, or every peer has.

@@ -1,8 +1,7 @@
 //! Keeps a node's repair work from delaying its mail. The copies on a disk share one.
 //!
-//! Each supplier of pages has a window: how many may be asked of it at once. The window shrinks when
-//! answers slow down or replication lags, at either end. So a backlog waits here, where a reader can
-//! pass it, and not in a network or disk queue that the log must go through as well.
+//! Each supplier of pages has a [`Window`], which counts pages, since those fill a link. Background
+//! work also needs an [`IoBudget`] of the disk that it reads, which counts I/Os.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,31 +14,19 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::hedge::HedgeBudget;
+use super::io_budget::IoBudget;
 use super::lies::{Lies, LyingSpell};
 use super::scrub_queue::{ScrubQueue, Turn};
 use super::seed_window::{SeedWindow, SeedWork};
+use super::window::Window;
+use crate::catch_up_budget::CatchUpBudget;
 use crate::{Health, NodeId, SpaceGauge};
 
-const MIN_WINDOW_PAGES: f64 = 8.0;
-/// A busy disk is always late, so its windows stay at their least. A rebuild then reads a whole record
-/// for a few of its pages, and repair would crawl while it adds to the load.
-const MIN_UNPROTECTED_WINDOW_PAGES: usize = 128;
-const MAX_WINDOW_PAGES: f64 = 128.0;
-/// Readers may overfill a window by this much. The short queue that they make at the supplier then
-/// shrinks the windows of other nodes, whose background work would otherwise take an equal share.
-const READERS_EXTRA_PAGES: usize = 24;
-/// An answer that takes this much longer than the quickest has stood in a queue.
-const QUEUEING: Duration = Duration::from_millis(8);
-pub(super) const QUICKEST_LASTS: Duration = Duration::from_secs(30);
-pub(super) const TOLERATED_LAG: Duration = Duration::from_millis(60);
 const LAG_LASTS: Duration = Duration::from_millis(300);
-/// Even when nothing suffers visibly, background work takes no more of one supplier than this.
-const BACKGROUND_PAGES_A_SECOND: f64 = 8192.0;
 /// For the whole disk. One find has each of its copies read 32 MiB of log or more.
 const LOG_SWEEP_BYTES_A_SECOND: u64 = 64 << 20;
-/// Work that was turned away keeps less urgent work out until it has had a tick to come back.
-pub(super) const RIGHT_OF_WAY: Duration = Duration::from_millis(60);
-/// Damage counts as shared for this long after a peer has failed one of the bad pages too.
+/// Damage counts as shared for this long after a peer has failed one of the bad pages too, and
+/// then until repairs have paused for as long.
 const SHARED_DAMAGE_MEMORY: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -94,7 +81,8 @@ pub(crate) enum Urgency {
     FirstLogReuse,
     /// Writers will soon wait, because the log that could rebuild the page must be recycled.
     LogReuse,
-    /// Background work that the database's safety waits for. It has no fixed rate, and a wider window.
+    /// Background work on a seeded copy, which the database's safety waits for. It has no fixed rate,
+    /// no budget, and a wider window.
     Unprotected,
     Background,
 }
@@ -109,6 +97,7 @@ struct State {
     /// Where the log begins that each copy keeps for the archive.
     unarchived: BTreeMap<DatabaseId, Position>,
     windows: BTreeMap<Supplier, Window>,
+    io_budgets: BTreeMap<Supplier, IoBudget>,
     /// Each copy's replication lag, and when it was seen.
     lags: BTreeMap<DatabaseId, (Duration, Duration)>,
     seed_windows: [SeedWindow; 2],
@@ -117,23 +106,14 @@ struct State {
     hedging: HedgeBudget,
     space: SpaceGauge,
     health: Health,
+    catch_up_budget: CatchUpBudget,
     /// Set on a node with several disks.
     own_gauges: Option<Health>,
     segment_bytes: BTreeMap<DatabaseId, SegmentBytes>,
-    faults: u64,
+    surprises: u64,
+    new_lies: u64,
     damage_is_shared_until: Duration,
     lies: Lies,
-}
-
-#[derive(Default)]
-struct Window {
-    above_minimum: f64,
-    in_flight: usize,
-    shrunk_at: Duration,
-    quickest: Option<(Duration, Duration)>,
-    /// Background work has used up its rate until this time.
-    spent_until: Duration,
-    turned_away: Option<(Urgency, Duration)>,
 }
 
 /// Leave to ask for some pages. Dropping it gives them back to the window.
@@ -141,6 +121,8 @@ pub(crate) struct Grant {
     pacer: Pacer,
     supplier: Supplier,
     pub pages: usize,
+    /// What it takes of the budget.
+    ios: usize,
     pub at: Duration,
 }
 
@@ -153,6 +135,7 @@ impl Pacer {
             has_archive: state.has_archive,
             unarchived: state.unarchived.clone(),
             health: state.health.clone(),
+            catch_up_budget: state.catch_up_budget.clone(),
             ..State::default()
         })))
     }
@@ -173,6 +156,10 @@ impl Pacer {
 
     pub fn health(&self) -> Health {
         self.0.lock().health.clone()
+    }
+
+    pub(crate) fn catch_up_budget(&self) -> CatchUpBudget {
+        self.0.lock().catch_up_budget.clone()
     }
 
     pub fn settings(&self) -> RepairSettings {
@@ -204,29 +191,51 @@ impl Pacer {
         self.0.lock().has_archive
     }
 
-    /// Grants up to `wanted` pages, and at least one.
+    /// Grants some of the wanted pages from the first on, and at least one. `ios` has an entry for
+    /// each: how many I/Os it takes together with those before it.
     pub(crate) fn grant(
         &self,
         supplier: Supplier,
         urgency: Urgency,
-        wanted: usize,
+        ios: &[usize],
         now: Duration,
     ) -> Option<Grant> {
         let mut state = self.0.lock();
         let is_paced = state.settings.paced;
-        let window = state.windows.entry(supplier).or_default();
-        let pages = if is_paced {
-            window.admit(urgency, wanted, now)?
-        } else {
-            wanted
+        // The last resorts are asked for few pages, and have limits of their own.
+        let is_budgeted = is_paced
+            && urgency == Urgency::Background
+            && !matches!(supplier, Supplier::SetAside | Supplier::Archive);
+        let available = match is_budgeted {
+            true => state.io_budget(supplier).available(now),
+            false => usize::MAX,
         };
-        window.in_flight += pages;
+        let wanted = ios.partition_point(|&it| it <= available);
+        let window = state.window(supplier);
+        let pages = match wanted {
+            0 => return None,
+            _ if is_paced => window.admit(urgency, wanted, now)?,
+            _ => wanted,
+        };
+        window.begin(pages, is_budgeted);
+        let ios = if is_budgeted { ios[pages - 1] } else { 0 };
+        state.io_budget(supplier).begin(ios);
         Some(Grant {
             pacer: self.clone(),
             supplier,
             pages,
+            ios,
             at: now,
         })
+    }
+
+    /// Whether a peer, or the link to it, is what holds repair back, and this disk is not.
+    pub(super) fn are_peers_scarce(&self, now: Duration) -> bool {
+        let state = self.0.lock();
+        let congested = state.windows.iter().filter(|it| it.1.is_congested(now));
+        let congested = congested.map(|it| *it.0);
+        congested.clone().any(|it| matches!(it, Supplier::Peer(_)))
+            && !congested.clone().any(|it| it == Supplier::Disk)
     }
 
     pub(super) fn seed_window(&self, work: SeedWork) -> SeedWindow {
@@ -299,13 +308,21 @@ impl Pacer {
         copies.get(&database).map_or(0, spare) >= most / 2
     }
 
-    /// A new lie starts an episode, unless it is part of the last one.
-    pub(crate) fn fault_found(&self, now: Duration, is_new_lie: bool) {
+    /// It starts an episode, unless it is part of the last one.
+    pub(super) fn note_new_lie(&self, now: Duration) {
         let mut state = self.0.lock();
-        state.faults += 1;
-        if is_new_lie {
-            state.lies.note_lie(now);
-        }
+        state.new_lies += 1;
+        state.lies.note_lie(now);
+    }
+
+    /// So far, in any database.
+    pub(super) fn new_lies(&self) -> u64 {
+        self.0.lock().new_lies
+    }
+
+    /// A bad page that no sweep was about to find.
+    pub(super) fn note_surprise(&self) {
+        self.0.lock().surprises += 1;
     }
 
     pub(super) fn note_shared_damage(&self, now: Duration) {
@@ -315,14 +332,17 @@ impl Pacer {
     /// Only its repair shows whether a bad page speaks for moving this disk's actives. If a peer has
     /// the damage too, they would go to the last sound copy, whose link must carry all the patches.
     pub(super) fn note_repaired_page(&self, now: Duration) {
-        if now >= self.0.lock().damage_is_shared_until {
-            self.disk_gauges().note_bad_page();
+        let is_shared = now < self.0.lock().damage_is_shared_until;
+        match is_shared {
+            // One of the two disks is done first. The other's storm is still the same one.
+            true => self.note_shared_damage(now),
+            false => self.disk_gauges().note_bad_page(),
         }
     }
 
-    /// The faults found on this disk so far, in any database.
-    pub(crate) fn faults(&self) -> u64 {
-        self.0.lock().faults
+    /// So far, in any database.
+    pub(super) fn surprises(&self) -> u64 {
+        self.0.lock().surprises
     }
 
     pub fn disk_keeps_lying(&self, now: Duration) -> bool {
@@ -350,75 +370,35 @@ impl Pacer {
     }
 }
 
-impl Window {
-    fn admit(&mut self, urgency: Urgency, wanted: usize, now: Duration) -> Option<usize> {
-        let size = (MIN_WINDOW_PAGES + self.above_minimum) as usize;
-        let size = match urgency {
-            Urgency::Unprotected => size.max(MIN_UNPROTECTED_WINDOW_PAGES),
-            _ => size,
-        };
-        let limit = match urgency <= Urgency::Reader {
-            true => size + READERS_EXTRA_PAGES,
-            false => size,
-        };
-        let free = limit.saturating_sub(self.in_flight);
-        if matches!(urgency, Urgency::FirstReader | Urgency::FirstLogReuse) {
-            return Some(wanted.min(free.max(MIN_WINDOW_PAGES as usize)));
-        }
-        self.turned_away
-            .take_if(|(_, at)| now >= *at + RIGHT_OF_WAY);
-        if self.turned_away.is_some_and(|(other, _)| other < urgency) {
-            return None;
-        }
-        if urgency == Urgency::Background && now + crate::TICK < self.spent_until {
-            return None;
-        }
-        // Small leftovers of the window would only make for many small requests.
-        if free < wanted.min(size / 4) {
-            self.turned_away = Some((urgency, now));
-            return None;
-        }
-        let pages = wanted.min(free);
-        if urgency == Urgency::Background {
-            let takes = Duration::from_secs_f64(pages as f64 / BACKGROUND_PAGES_A_SECOND);
-            self.spent_until = self.spent_until.max(now) + takes;
-        }
-        Some(pages)
+impl State {
+    fn window(&mut self, supplier: Supplier) -> &mut Window {
+        (self.windows.entry(supplier)).or_insert_with(|| Window::of(supplier))
     }
 
-    fn adapt(&mut self, asked_at: Duration, now: Duration, lag: Duration) {
-        let took = now.saturating_sub(asked_at);
-        self.quickest
-            .take_if(|(quickest, at)| took <= *quickest || now > *at + QUICKEST_LASTS);
-        let (quickest, _) = *self.quickest.get_or_insert((took, now));
-        let size = MIN_WINDOW_PAGES + self.above_minimum;
-        let size = if took <= quickest + QUEUEING && lag <= TOLERATED_LAG {
-            size + 1.0
-        } else if asked_at >= self.shrunk_at {
-            // Once for each round trip: older requests say nothing of the present window.
-            self.shrunk_at = now;
-            size * 0.7
-        } else {
-            size
+    fn io_budget(&mut self, supplier: Supplier) -> &mut IoBudget {
+        let disk = match supplier {
+            Supplier::Log => Supplier::Disk,
+            other => other,
         };
-        self.above_minimum = size.clamp(MIN_WINDOW_PAGES, MAX_WINDOW_PAGES) - MIN_WINDOW_PAGES;
+        self.io_budgets.entry(disk).or_default()
     }
 }
 
 impl Grant {
     pub fn finish(self, now: Duration, suppliers_lag: Duration) {
         let lag = self.pacer.lag(now).max(suppliers_lag);
-        if let Some(window) = self.pacer.0.lock().windows.get_mut(&self.supplier) {
-            window.adapt(self.at, now, lag);
-        }
+        let mut state = self.pacer.0.lock();
+        state.window(self.supplier).adapt(self.at, now, lag);
+        let took = now.saturating_sub(self.at);
+        state.io_budget(self.supplier).charge(self.ios, took, now);
     }
 }
 
 impl Drop for Grant {
     fn drop(&mut self) {
-        if let Some(window) = self.pacer.0.lock().windows.get_mut(&self.supplier) {
-            window.in_flight -= self.pages;
-        }
+        let mut state = self.pacer.0.lock();
+        state.window(self.supplier).end(self.pages, self.ios > 0);
+        state.io_budget(self.supplier).end(self.ios);
     }
 }
 

@@ -7,6 +7,7 @@ use roaring::RoaringBitmap;
 
 use super::bulk_seed::rank;
 use super::pacer::{Grant, Supplier, Urgency};
+use super::page_ios;
 use super::seed_window::{SeedGrant, SeedWork};
 use crate::context::Context;
 
@@ -85,8 +86,13 @@ impl PageSetReader {
                 }
             }
             Pace::Background => {
-                let wanted = READ_PAGES.min(self.unread.len() as usize);
-                match (cx.pacer).grant(Supplier::Disk, Urgency::Background, wanted, cx.now) {
+                let wanted = Vec::from_iter(self.unread.iter().take(READ_PAGES).map(PageId));
+                match (cx.pacer).grant(
+                    Supplier::Disk,
+                    Urgency::Background,
+                    &page_ios(&wanted),
+                    cx.now,
+                ) {
                     Some(grant) => (grant.pages, Permit::Background(grant)),
                     None => return,
                 }

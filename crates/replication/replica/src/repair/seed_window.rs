@@ -11,7 +11,7 @@ use std::time::Duration;
 use candor_disk::DatabaseId;
 use parking_lot::Mutex;
 
-use super::pacer::{QUICKEST_LASTS, RIGHT_OF_WAY, TOLERATED_LAG};
+use super::window::{QUICKEST_LASTS, RIGHT_OF_WAY, TOLERATED_LAG};
 
 /// Until a seed is done, all three copies copy their log to segments. On a saturated disk that costs
 /// mail more than the seed does, so a seed does not yield below this.

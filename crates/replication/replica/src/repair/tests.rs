@@ -111,3 +111,27 @@ fn a_later_epoch_id_proves_a_page_that_has_no_fingerprint() {
     peer.open_epoch(2, 7);
     assert!(peer.supplies_its_page());
 }
+
+#[test]
+fn one_fault_that_three_copies_find_far_apart_is_one_episode() {
+    let pacer = Pacer::default();
+    let mut copies = [(); 3].map(|()| (Repair::default(), Context::of_new_copy()));
+    copies.iter_mut().for_each(|it| it.1.pacer = pacer.clone());
+    let mut now = Duration::ZERO;
+    for finder in 0..copies.len() {
+        now += Duration::from_secs(20);
+        copies
+            .iter_mut()
+            .for_each(|(repair, cx)| repair.heed_blame(cx));
+        let (repair, cx) = &mut copies[finder];
+        cx.now = now;
+        let fault = PageFault {
+            file: cx.store.config().file(candor_disk::FileKind::Pages),
+            page: PageId(0),
+            expected: candor_store::Lsn::NEVER,
+            damage: candor_store::Damage::Blank,
+        };
+        repair.fault_found(cx, fault);
+    }
+    assert_eq!(pacer.lies(now).map(|it| it.episodes), Some(1));
+}

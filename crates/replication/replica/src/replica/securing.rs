@@ -47,10 +47,20 @@ impl Replica {
         }
     }
 
+    /// Whether every way to have the coordinator note a commit has failed.
+    pub fn do_notes_fail(&self) -> bool {
+        matches!(&self.role, Role::Active(active) if active.do_notes_fail())
+    }
+
     /// Whether replies wait, and every third disk and the coordinator have failed. A change that began
     /// now would be stored but not confirmed, and stored again at each try of its sender.
     pub fn lacks_third_party(&self) -> bool {
         matches!(&self.role, Role::Active(active) if active.lacks_third_party())
+    }
+
+    /// Whether this active has no acker, or has waited long for a commit.
+    pub fn is_stalled(&self) -> bool {
+        matches!(&self.role, Role::Active(active) if active.is_stalled(&self.cx))
     }
 
     /// How far this active's log is on three disks, or has what the commit rule takes instead.

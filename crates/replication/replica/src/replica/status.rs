@@ -56,6 +56,10 @@ impl Replica {
                     (status.role, status.caught_up) = (RoleName::Active, true);
                     status.waiting = (active.waiting(cx)).or(active.waiting_for_third_disk(cx));
                 }
+                if let Some(waiting) = active.waiting_for_second_site(cx) {
+                    (status.role, status.caught_up) = (RoleName::Active, true);
+                    status.waiting = Some(waiting);
+                }
                 status.passives = active.passives(cx);
                 status.diverged = active.diverged();
             }

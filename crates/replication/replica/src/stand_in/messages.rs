@@ -6,6 +6,7 @@ use bytes::Bytes;
 use candor_store::{Epoch, Lsn, Position, Run};
 use serde::{Deserialize, Serialize};
 
+use super::Need;
 use crate::InstanceId;
 
 /// From a copy to a node's [`crate::StandIn`].
@@ -21,6 +22,13 @@ pub(crate) enum Request {
     Save {
         active: (Epoch, InstanceId),
         records: Vec<Bytes>,
+        /// The older half may go, if there is no room for these.
+        may_give_way: bool,
+    },
+    /// After it has refused records. The position needs no new block of the disk.
+    SaveCommit {
+        active: (Epoch, InstanceId),
+        commit: Position,
     },
     /// Asks what it holds. From then on it saves nothing for the actives of the epochs in `fence`.
     Tell {
@@ -29,8 +37,17 @@ pub(crate) enum Request {
         fence: Range<Epoch>,
     },
     Fetch(Lsn),
-    /// All three copies have the log up to here.
+    /// For a rebuild, which goes backwards. So it wants the records around this one.
+    Lend(Lsn),
+    /// The log up to here is committed, and no longer needed.
     Release(Lsn),
+    /// Why the log cannot be released yet.
+    Keep(Need),
+    /// For a guarantor's echo.
+    Probe {
+        active: (Epoch, InstanceId),
+        probe: u64,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,18 +56,46 @@ pub(crate) enum Answer {
         active: (Epoch, InstanceId),
         /// `None` if it could not save the records, or would not.
         range: Option<Range<Position>>,
+        /// The stand-in's own, unless it has been fenced.
+        instance: Option<InstanceId>,
+    },
+    SavedCommit {
+        active: (Epoch, InstanceId),
+        /// `None` if it could not.
+        commit: Option<Position>,
     },
     Holds {
         asker: (Epoch, InstanceId),
         holding: Holding,
     },
     /// No records means that it cannot produce the one at `from`.
-    Log { from: Position, records: Vec<Bytes> },
-    /// Asks for a [`Request::Release`].
-    StillHolds,
+    Log {
+        from: Position,
+        records: Vec<Bytes>,
+    },
+    Lent(Vec<Bytes>),
+    /// Asks for a [`Request::Release`], or else a [`Request::Keep`], if that would change anything.
+    StillHolds {
+        /// From its first record to the end of its last.
+        log: Range<Position>,
+        /// A release from here on would empty a file.
+        first_end: Lsn,
+        need: Need,
+        /// Its room is nearly used up.
+        is_full: bool,
+    },
+    Echo {
+        active: (Epoch, InstanceId),
+        probe: u64,
+        instance: Option<InstanceId>,
+    },
 }
 
 impl ToStandIn {
+    pub fn is_release(&self) -> bool {
+        matches!(self.0, Request::Release(_))
+    }
+
     /// The records that it carries.
     pub fn records_mut(&mut self) -> &mut [Bytes] {
         match &mut self.0 {
@@ -64,8 +109,11 @@ impl ToStandIn {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Holding {
     pub runs: Vec<Run>,
-    /// For each epoch, the highest commit position that its records carry.
+    /// For each epoch, the highest commit position that its records carry, and those that it has kept.
     pub commits: Vec<Lsn>,
+    pub instance: InstanceId,
+    /// The end of the last record that this instance has saved, whatever its files show now.
+    pub saved_since_start: Lsn,
 }
 
 impl Holding {

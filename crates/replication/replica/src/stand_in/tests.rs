@@ -1,10 +1,12 @@
 use std::sync::{Arc, Mutex};
 
+use bytes::Bytes;
+
 use super::*;
 use crate::InstanceId;
 use crate::context::Context;
 
-type Memory = Arc<Mutex<[Vec<u8>; 2]>>;
+type Memory = Arc<Mutex<[Vec<u8>; FILES]>>;
 
 const EPOCH: Epoch = Epoch(1);
 const ACTIVE: (Epoch, InstanceId) = (EPOCH, InstanceId(7));
@@ -23,15 +25,17 @@ fn log(count: u64, commits: bool) -> Vec<Record> {
     records.skip(1).cloned().collect()
 }
 
+/// It turns to the other file when one has `file_bytes`.
 fn start(files: &Memory, file_bytes: u64) -> StandIn<Memory> {
-    StandIn::new(files.clone(), Identity([1; 16]), file_bytes)
+    let mut stand_in = StandIn::new(files.clone(), Identity([1; 16]), InstanceId(0));
+    stand_in.set_room(2 * file_bytes.min(1 << 40));
+    ask(&mut stand_in, Request::Keep(Need::Precaution));
+    stand_in
 }
 
 fn ask(stand_in: &mut StandIn<impl StandInFiles>, request: Request) -> Option<Answer> {
-    let mut answers = stand_in
-        .handle(vec![(NodeId(0), ToStandIn(request))])
-        .answers;
-    Some(answers.pop()?.1.0)
+    let handled = stand_in.handle(vec![(NodeId(0), ToStandIn(request))]);
+    Some(handled.answers.into_iter().next()?.1.0)
 }
 
 fn save(stand_in: &mut StandIn<impl StandInFiles>, records: &[Record]) -> bool {
@@ -39,7 +43,14 @@ fn save(stand_in: &mut StandIn<impl StandInFiles>, records: &[Record]) -> bool {
         ACTIVE,
         records.iter().map(|it| it.bytes().clone()).collect(),
     );
-    let answer = ask(stand_in, Request::Save { active, records });
+    let answer = ask(
+        stand_in,
+        Request::Save {
+            active,
+            records,
+            may_give_way: false,
+        },
+    );
     matches!(answer, Some(Answer::Saved { range: Some(_), .. }))
 }
 
@@ -132,6 +143,86 @@ fn a_file_goes_only_once_all_of_it_is_on_every_copy() {
 }
 
 #[test]
+fn the_position_of_dropped_records_outlasts_a_restart_and_a_torn_save() {
+    let (files, log) = (Memory::default(), log(4, true));
+    let known = |files: &Memory| {
+        let holding = tell(&mut start(files, u64::MAX), Range::default()).unwrap();
+        holding.commits.into_iter().max()
+    };
+    for (number, pair) in log.windows(2).enumerate() {
+        let mut stand_in = start(&files, u64::MAX);
+        save(&mut stand_in, &pair[..1]);
+        ask(&mut stand_in, Request::Release(pair[1].lsn()));
+        assert_eq!(held(&mut stand_in), []);
+        files.lock().unwrap()[LOG_FILES + (number + 1) % 2].truncate(50);
+        assert_eq!(known(&files), Some(pair[1].lsn()));
+    }
+}
+
+#[test]
+fn what_may_be_a_last_source_stays_and_new_log_is_refused() {
+    let (files, log) = (Memory::default(), log(12, true));
+    let mut stand_in = start(&files, 4 * log[0].bytes().len() as u64);
+    ask(&mut stand_in, Request::Keep(Need::Lasting));
+    let saved = Vec::from_iter(log.chunks(1).map(|it| save(&mut stand_in, it)));
+    assert_eq!(saved, [&[true; 8][..], &[false; 4]].concat());
+    assert_eq!(held(&mut stand_in), [span(&log[..8])]);
+    ask(&mut stand_in, Request::Keep(Need::Precaution));
+    assert!(save(&mut stand_in, &log[8..]));
+    assert_eq!(held(&mut stand_in), [span(&log[4..])]);
+}
+
+#[test]
+fn unless_it_is_told_to_it_drops_nothing_and_says_that_it_is_full() {
+    let (files, log) = (Memory::default(), log(12, true));
+    let mut stand_in = StandIn::new(files, Identity([1; 16]), InstanceId(0));
+    stand_in.set_room(8 * log[0].bytes().len() as u64);
+    for (number, record) in log.chunks(1).enumerate() {
+        assert_eq!(save(&mut stand_in, record), number < 8);
+        let question = stand_in.question_for_active().unwrap().0;
+        assert!(matches!(question, Answer::StillHolds { is_full, .. } if is_full == (number >= 6)));
+    }
+    assert_eq!(held(&mut stand_in), [span(&log[..8])]);
+}
+
+#[test]
+fn a_trickle_of_records_does_not_keep_older_ones_from_their_release() {
+    let (files, log) = (Memory::default(), log(100, true));
+    let mut stand_in = StandIn::new(files.clone(), Identity([1; 16]), InstanceId(0));
+    for (number, record) in log.chunks(1).enumerate() {
+        save(&mut stand_in, record);
+        stand_in.question_for_active();
+        ask(&mut stand_in, Request::Release(record[0].lsn()));
+        let oldest = &log[number.saturating_sub(dropping::EARLY_TURN_QUESTIONS as usize)];
+        assert!(held(&mut stand_in)[0].start >= oldest.position());
+        // A restart finds even the bytes that have yet to be overwritten.
+        let oldest = &log[number.saturating_sub(2 * dropping::EARLY_TURN_QUESTIONS as usize)];
+        assert!(held(&mut start(&files, u64::MAX))[0].start >= oldest.position());
+    }
+    let (epoch, position) = (EPOCH, span(&log).end);
+    ask(&mut stand_in, Request::Release(Lsn { epoch, position }));
+    assert!(files.lock().unwrap()[..LOG_FILES].iter().all(Vec::is_empty));
+}
+
+#[test]
+fn its_room_is_a_share_of_the_disk_that_gives_way_to_mail() {
+    const GB: u64 = 1_000_000_000;
+    let room = |free_bytes, all_bytes, own_bytes| {
+        let total_bytes = 1000 * GB;
+        let disk = candor_disk::DiskSpace {
+            total_bytes,
+            free_bytes,
+        };
+        stand_in_room(disk, 25, all_bytes, own_bytes)
+    };
+    assert_eq!(room(900 * GB, 0, 0), 250 * GB);
+    assert_eq!(room(800 * GB, 100 * GB, 10 * GB), 160 * GB);
+    assert_eq!(room(50 * GB, 10 * GB, 10 * GB), 5 * GB);
+    assert_eq!(room(40 * GB, 0, 0), STAND_IN_BASE_BYTES);
+    assert_eq!(room(16_000, 0, 0), 1000);
+}
+
+#[test]
 fn a_torn_record_is_erased_too() {
     let (files, log) = (Memory::default(), log(1, true));
     save(&mut start(&files, u64::MAX), &log);
@@ -162,11 +253,15 @@ impl StandInFiles for Unreadable {
     fn write(&mut self, _: usize, _: u64, _: &[Bytes]) -> io::Result<()> {
         panic!("a file that could not be read was written over");
     }
+
+    fn cut(&mut self, _: usize, _: u64) -> io::Result<()> {
+        panic!("a file that could not be read was cut");
+    }
 }
 
 #[test]
 fn files_that_cannot_be_read_are_not_taken_for_empty_ones() {
-    let mut stand_in = StandIn::new(Unreadable, Identity([1; 16]), u64::MAX);
+    let mut stand_in = StandIn::new(Unreadable, Identity([1; 16]), InstanceId(0));
     assert!(!save(&mut stand_in, &log(1, true)));
     assert!(tell(&mut stand_in, Range::default()).is_none());
 }

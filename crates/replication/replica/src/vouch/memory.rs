@@ -50,14 +50,20 @@ impl NodeMemory {
         Voters { enrolled, removed }
     }
 
+    pub(super) fn covers(&self, database: DatabaseId, poll: &Poll) -> bool {
+        // A record that nobody has claimed yet is no news, and so is never saved.
+        self.may_vote && !self.seen(database).merge(&poll.seen)
+    }
+
+    fn seen(&self, database: DatabaseId) -> Seen {
+        self.databases.get(&database).cloned().unwrap_or_default()
+    }
+
     /// Call it on the memory as it has been saved. It gives no vote until that covers the poll.
     pub fn vote(&self, database: DatabaseId, poll: &Poll, voters: &Voters) -> Option<Vote> {
-        // A record that nobody has claimed yet is no news, and so is never saved.
-        let mut seen = self.databases.get(&database).cloned().unwrap_or_default();
-        let lacks_poll = seen.merge(&poll.seen);
-        (self.may_vote && !lacks_poll).then(|| Vote {
+        self.covers(database, poll).then(|| Vote {
             ticket: poll.ticket,
-            seen,
+            seen: self.seen(database),
             voters: voters.clone(),
         })
     }

@@ -7,17 +7,23 @@
 //!
 //! - `seen`: what a node keeps of one database's record.
 //! - `memory`: all that a node keeps, and how a new disk comes to vote.
+//! - `voter`: when a running node votes, and what its vote tells.
 //! - `rule`: what is a quorum, and what follows from its answers.
+//! - `batch`: how one node's votes for many databases travel.
 //! - `quorum`: a copy's questions, and the votes so far. `roles` says when it asks.
 
+mod batch;
 mod memory;
 mod quorum;
 mod roles;
 mod rule;
 mod seen;
+mod voter;
 
+pub use batch::VoteBatch;
 pub use memory::{Enrolment, NodeMemory};
 pub(crate) use quorum::Quorum;
 pub use quorum::{NotRestored, Poll, Vote, Voters, Watched};
 pub use rule::{Tally, judge_with_votes};
 pub use seen::Seen;
+pub use voter::{Ballot, Stance, Voter};

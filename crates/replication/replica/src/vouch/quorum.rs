@@ -13,6 +13,10 @@ use crate::context::Context;
 use crate::{Action, Assignment, DataFolderId, InstanceId, NodeId};
 
 const POLL_AGAIN_AFTER: Duration = Duration::from_millis(200);
+/// A node keeps a poll until it can vote, so only a lost frame needs another. From this many voters on,
+/// the pause before a node's next poll is half of the time for which it has owed its vote.
+const MIN_VOTERS_TO_BACK_OFF: usize = 12;
+const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 /// A node that is up, but has owed a vote for this long, is not counted on for a quorum.
 const VOTE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -25,6 +29,9 @@ pub struct Voters {
 
 impl Voters {
     pub fn merge(&mut self, other: &Self) {
+        if self == other {
+            return;
+        }
         self.removed.extend(&other.removed);
         self.enrolled.extend(&other.enrolled);
         self.enrolled.retain(|node| !self.removed.contains(node));
@@ -104,6 +111,8 @@ pub(crate) struct Quorum {
     votes: BTreeMap<NodeId, Ticket>,
     /// When each node was first polled after its last vote.
     owing_since: BTreeMap<NodeId, Duration>,
+    /// When each node that has been sent this poll may be sent it again.
+    repeat_at: BTreeMap<NodeId, Duration>,
     /// A majority has answered since this watch began.
     vouched_watch: Option<u64>,
     /// Since this watch began, two copies in folders that the record names have been in its epoch.
@@ -121,6 +130,7 @@ impl Quorum {
     pub fn forget(&mut self, node: NodeId) {
         self.votes.remove(&node);
         self.owing_since.remove(&node);
+        self.repeat_at.remove(&node);
     }
 
     fn is_majority(&self, has_voted: impl Fn(&Ticket) -> bool) -> bool {
@@ -164,6 +174,7 @@ impl Context {
             // So a vote for this version is one for each before it.
             last.map(|it| seen.merge(&it.seen));
             self.quorum.poll = Some(Poll { ticket, seen });
+            self.quorum.repeat_at.clear();
             self.send_poll();
         }
     }
@@ -200,7 +211,13 @@ impl Context {
                 && !quorum.votes.get(node).is_some_and(has_voted)
         };
         for &node in quorum.voters.enrolled.iter().filter(is_due) {
-            quorum.owing_since.entry(node).or_insert(self.now);
+            if quorum.repeat_at.get(&node).is_some_and(|&at| self.now < at) {
+                continue;
+            }
+            let owed = self.now - *quorum.owing_since.entry(node).or_insert(self.now);
+            if quorum.voters.enrolled.len() >= MIN_VOTERS_TO_BACK_OFF {
+                (quorum.repeat_at).insert(node, self.now + LONGEST_PAUSE.min(owed / 2));
+            }
             self.actions.push_back(Action::Poll(node, poll.clone()));
         }
         quorum.polled_at = self.now;
@@ -270,5 +287,29 @@ impl Context {
     pub fn operators_word(&self) -> Option<NotRestored> {
         let ((word, published), known) = (self.quorum.word?, self.coordinator.known.as_ref()?);
         (self.watch() == Some(word.watch) && published == known.published_epoch).then_some(word)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_large_fleet_repeats_a_poll_ever_more_slowly_until_the_link_changes() {
+        let (mut cx, slow) = (Context::of_new_copy(), NodeId(1));
+        cx.quorum.voters.enrolled.extend((0..48).map(NodeId));
+        cx.up.insert(slow);
+        cx.poll_nodes(&Assignment::new([0, 1, 2].map(NodeId).into()));
+        let polls_in = |cx: &mut Context, patrols| {
+            for _ in 0..patrols {
+                cx.now += crate::PATROL;
+                cx.repeat_poll();
+            }
+            let actions = cx.actions.drain(..);
+            (actions.filter(|it| matches!(it, Action::Poll(to, _) if *to == slow))).count()
+        };
+        assert!((10..20).contains(&polls_in(&mut cx, 120)));
+        cx.quorum.forget(slow);
+        assert_eq!(polls_in(&mut cx, 3), 3);
     }
 }

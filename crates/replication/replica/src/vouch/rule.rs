@@ -144,7 +144,9 @@ pub fn judge_with_votes(
     };
     let is_handover = has_kept_running(&claim.active)
         && claim.ackers.iter().any(has_kept_running)
-        && claim.candidate != claim.active;
+        && claim.candidate != claim.active
+        // A lone copy may have gone on without telling either.
+        && claim.guarantors.is_none();
     // A forcing needs no quorum, but it takes two copies. Only a move can have left two elsewhere.
     let may_be_left_out = claim.doubted && claim.placement_number > 0 && tally.silent.len() >= 2;
     let is_waived = claim.waives_votes && tally.has_watched;

@@ -9,9 +9,20 @@ export function account(user) {
   return [
     ...place,
     fact("Logins", user.suspended ? "suspended" : "active"),
+    user.has_active_script && fact("Sieve script", user.suspended ? "held back by the suspension" : "runs"),
     fact("Messages", number(user.messages)),
     fact("Size", size(user.bytes)),
     fact("Quota", user.quota_bytes === null ? "none" : size(user.quota_bytes)),
+  ];
+}
+
+/** @param {{users: string[], next: ?string, unreached_databases?: number[]}} found */
+export function matches({ users, next, unreached_databases }) {
+  const choices = [...users].sort().map((it) => element("p", "", element("button", "", it)));
+  return [
+    unreached_databases && warning(`No answer from database ${unreached_databases.join(", ")}.`),
+    ...(choices.length > 0 ? choices : [aside("No account's address contains that.")]),
+    next && aside("There may be more. Narrow the search, or use `candor user find`."),
   ];
 }
 

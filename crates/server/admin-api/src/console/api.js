@@ -4,8 +4,8 @@
  * @typedef {{copies: number, pages_detected: number, pages_repaired: number, pages_pending: number}} Counts
  * @typedef {Counts & {disk: number, path: ?string, state: string, lies: boolean, fault: ?string,
  *   free_bytes: ?number}} Disk
- * @typedef {Counts & {id: number, rack: ?string, state: string, version: ?string, actives: number,
- *   disks: Disk[]}} Member
+ * @typedef {Counts & {id: number, rack: ?string, site: ?string, state: string, version: ?string,
+ *   actives: number, disks: Disk[]}} Member
  * @typedef {{database: number, from: number, to: number, stage: string, pages: number,
  *   pages_done: number}} Move
  *
@@ -16,6 +16,8 @@
  * @property {string} coordinator
  * @property {number} problem_count
  * @property {{kind: string, severity: string, node: ?number, text: string}[]} problems
+ * @property {{name: string, nodes_up: number, gone: boolean, loss_is_survived: boolean,
+ *   needs_operator: boolean}[]} [sites]
  * @property {Member[]} nodes
  * @property {Move[]} moves
  * @property {boolean} rebalancing
@@ -32,7 +34,7 @@
  * @typedef {{incidents: Incident[], more: boolean, unanswered: number[], garbled: number,
  *   dropped: number}} Incidents
  * @typedef {{address: string, database: number, available: boolean, messages: ?number, bytes: ?number,
- *   suspended: ?boolean, quota_bytes: ?number, first_address?: string}} User
+ *   suspended: ?boolean, has_active_script: ?boolean, quota_bytes: ?number, first_address?: string}} User
  * @typedef {{time: string, event: string, outcome: string, node: number, client?: string}
  *   & Record<string, unknown>} AccountEvent
  * @typedef {{events: AccountEvent[], more: boolean, unanswered: number[], name_unresolved: boolean,

@@ -29,7 +29,7 @@ export function chooseNode(fleet, id) {
 }
 
 /** @param {Overview} fleet */
-function facts({ databases, nodes, upgrade, archive, growth, coordinator }) {
+function facts({ databases, nodes, upgrade, archive, growth, coordinator, sites = [] }) {
   /** @param {"pages_pending" | "pages_repaired"} count */
   const total = (count) => number(nodes.reduce((sum, node) => sum + node[count], 0));
   const liars = nodes.flatMap((node) =>
@@ -42,6 +42,11 @@ function facts({ databases, nodes, upgrade, archive, growth, coordinator }) {
   const scope = nodes.some((it) => it.state === "down") ? " on the nodes that answer" : "";
   return [
     fact("Databases", `${online}, ${number(databases.healthy)} healthy`),
+    ...sites.map(({ name, nodes_up, gone, loss_is_survived, needs_operator }) => {
+      const how = needs_operator ? ", after a command" : "";
+      const loss = loss_is_survived ? `its loss would be survived${how}` : "its loss would NOT be survived";
+      return fact(`Site ${name}`, gone ? "gone" : nodes_up ? loss : "down");
+    }),
     growth && fact("Growing to", `${number(growth.to)} databases`),
     fact(`Disks that keep lying${scope}`, liars.join("; ") || "none"),
     fact(
@@ -57,7 +62,8 @@ function facts({ databases, nodes, upgrade, archive, growth, coordinator }) {
 /** @param {Overview} fleet */
 function showNodes({ nodes, problems }) {
   // Without racks, each node counts as one of its own.
-  const rackOf = (/** @type {Member} */ { id, rack }) => (rack && rack !== `node ${id}` ? rack : "");
+  const rackOf = (/** @type {Member} */ { id, rack, site }) =>
+    [site, rack !== `node ${id}` && rack].filter(Boolean).join(", ");
   const names = [...new Set(nodes.map(rackOf))];
   names.sort(new Intl.Collator("en", { numeric: true }).compare);
   const troubled = new Set(problems.filter((it) => it.severity !== "note").map((it) => it.node));

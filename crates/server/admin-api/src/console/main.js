@@ -1,6 +1,6 @@
 // Signs in, picks the page, and keeps it fresh.
 
-import { account, history, restrictions } from "./account.js";
+import { account, history, matches, restrictions } from "./account.js";
 import { ask, token } from "./api.js";
 import { faults, faultsPath, PAGE_ROWS } from "./faults.js";
 import { chooseNode, quarantine, showOverview, waits } from "./fleet.js";
@@ -11,6 +11,7 @@ const PAGES = ["fleet", "incidents", "account"];
 const OVERVIEW_EVERY_MS = 1000;
 /** For the requests that each ask all nodes. */
 const SURVEY_EVERY_MS = 5000;
+const MAX_MATCHES = 50;
 /** A node answers for the overview within a second. */
 const OVERDUE_AFTER_MS = 3000;
 
@@ -22,6 +23,8 @@ let lookUps = 0;
 let faultFilter = { node: "", disk: "", skip: 0 };
 /** @type {import("./api.js").Overview | undefined} */
 let fleet;
+/** A token for one domain has only the Account page. */
+let isForDomain = false;
 
 function open() {
   visit += 1;
@@ -30,11 +33,16 @@ function open() {
   byId("overview").className = "stale";
   show("verdict");
   show("silence");
-  const page = token.isSet() && (PAGES.find((it) => location.hash === `#${it}`) ?? "fleet");
+  const pages = isForDomain ? ["account"] : PAGES;
+  const page = token.isSet() && (pages.find((it) => location.hash === `#${it}`) ?? pages[0]);
   byId("sign-in").hidden = Boolean(page);
   byId("menu").hidden = !page;
   for (const name of PAGES) byId(`${name}-page`).hidden = name !== page;
-  for (const link of document.links) link.ariaCurrent = String(link.hash === `#${page}`);
+  for (const link of document.links) {
+    link.ariaCurrent = String(link.hash === `#${page}`);
+    link.hidden = !pages.includes(link.hash.slice(1));
+  }
+  if (page && !isForDomain) learnDomain();
   if (page === "fleet") {
     poll(OVERVIEW_EVERY_MS, loadOverview);
     poll(SURVEY_EVERY_MS, () => load("waits", "timings", waits));
@@ -44,6 +52,14 @@ function open() {
   }
   if (page === "incidents") poll(SURVEY_EVERY_MS, loadFaults);
   if (page === "account" || !page) field(page ? "address" : "token").focus();
+}
+
+async function learnDomain() {
+  const mine = visit;
+  const holder = await ask("token").catch(() => undefined);
+  if (mine !== visit || !holder?.domain) return;
+  isForDomain = true;
+  open();
 }
 
 /** @type {(pauseMs: number, refresh: () => Promise<void>) => Promise<void>} */
@@ -132,10 +148,21 @@ function lookUp() {
   const [address, contains] = [field("address").value.trim(), field("contains").value.trim()];
   show("history");
   show("restrictions");
-  if (!address.includes("@")) return show("user", warning("An address has the form name@domain."));
+  show("matches");
+  const query = new URLSearchParams({ contains: address, limit: String(MAX_MATCHES), details: "false" });
+  const search = () => ask(`users?${query}`);
+  if (!address.includes("@")) {
+    show("user", aside("A whole address has the form name@domain. These contain that text:"));
+    show("matches", aside("Looking…"));
+    return showAnswer("matches", search(), matches, isWanted);
+  }
   const path = `users/${encodeURIComponent(address)}`;
   show("user", aside("Looking…"));
-  showAnswer("user", ask(path), account, isWanted);
+  const user = ask(path);
+  showAnswer("user", user, account, isWanted);
+  // It may be a part of other addresses.
+  const others = user.then(() => undefined, search).catch(() => undefined);
+  showAnswer("matches", others, (found) => (found?.users.length > 0 ? matches(found) : []), isWanted);
   loadRestrictions(path, isWanted);
   showAnswer("history", findEvents(path, contains), (found) => history(found, Boolean(contains)), isWanted);
 }
@@ -169,11 +196,13 @@ async function findEvents(path, contains) {
 async function loadRestrictions(path, isWanted) {
   const askIfPossible = (/** @type {string} */ it) => ask(it).catch(() => undefined);
   const [user, lost, holder] = await Promise.all([path, "quarantine", "token"].map(askIfPossible));
-  const hold = user && ["admin", "operator"].includes(holder?.role) && (await askIfPossible(`${path}/hold`));
+  const maySeeHold = ["admin", "operator"].includes(holder?.role) && !isForDomain;
+  const hold = user && maySeeHold && (await askIfPossible(`${path}/hold`));
   const alias = !user && (await askIfPossible(path.replace("users/", "aliases/")));
   if (!isWanted()) return;
   if (alias) show("restrictions", warning(`That is an alias. Its events are those of ${alias.account}.`));
-  if (user) show("restrictions", ...restrictions(user, lost, typeof hold?.since_unix_seconds === "number"));
+  const quarantined = isForDomain ? { mailbox_count: 0, mailboxes: [] } : lost;
+  if (user) show("restrictions", ...restrictions(user, quarantined, typeof hold?.since_unix_seconds === "number"));
 }
 
 function signIn() {
@@ -189,6 +218,7 @@ function signIn() {
 function forgetAnswers() {
   [visit, lookUps] = [visit + 1, lookUps + 1];
   [fleet, faultFilter] = [undefined, { node: "", disk: "", skip: 0 }];
+  isForDomain = false;
   for (const place of document.querySelectorAll("[data-answer]")) place.replaceChildren();
   for (const input of document.querySelectorAll("input")) input.value = "";
 }
@@ -213,6 +243,12 @@ addEventListener("refused", () => {
 addEventListener("visibilitychange", () => (document.title = "Candor"));
 byId("sign-in").addEventListener("submit", signIn);
 byId("look-up").addEventListener("submit", lookUp);
+byId("matches").addEventListener("click", ({ target }) => {
+  const address = target instanceof Element && target.closest("button")?.textContent;
+  if (!address) return;
+  field("address").value = address;
+  lookUp();
+});
 byId("fault-filter").addEventListener("submit", () =>
   filterFaults({ node: field("fault-node").value, disk: field("fault-disk").value.trim(), skip: 0 }),
 );

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use candor_config::DataFolder;
+use candor_disk::DatabaseId;
 use candor_host::DiskSearch;
 use candor_replica::NodeId;
 use serde::{Deserialize, Serialize};
@@ -17,6 +18,8 @@ pub(crate) struct NodeSearch {
     pub disks: DiskSearch,
     /// False for a bare mount point.
     pub has_held_mail: bool,
+    /// The databases whose log it holds as a stand-in.
+    pub stand_in: Vec<DatabaseId>,
 }
 
 impl Events {
@@ -32,9 +35,10 @@ impl Events {
         };
         // Before and after, since the data folder may be mounted or unmounted in between.
         let before = has_held_mail().await?;
-        let disks = self.host.search_disks().await;
+        let disks = self.host.disks().search_disks().await;
         Some(NodeSearch {
             disks,
+            stand_in: self.host.stand_ins().lasting_log().await.ok()?,
             has_held_mail: before && has_held_mail().await?,
         })
     }

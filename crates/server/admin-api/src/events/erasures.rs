@@ -124,7 +124,7 @@ impl Events {
         let order = Order {
             awaits,
             account: account.to_string(),
-            nodes: self.host.nodes().iter().copied().collect(),
+            nodes: self.host.node().nodes().iter().copied().collect(),
         };
         tokio::spawn(self.clone().spread_order(Timestamp::now(), order))
     }
@@ -132,7 +132,7 @@ impl Events {
     async fn spread_order(self, time: Timestamp, order: Order) {
         let (me, mut others) = (self.host.me(), self.nodes_up());
         others.retain(|&it| it != me);
-        others.sort_by_key(|&it| (self.host.is_suspect(it), it < me, it));
+        others.sort_by_key(|&it| (self.host.node().is_suspect(it), it < me, it));
         let question = Question::KeepErasure(time, order.clone());
         let ask = async |node| self.ask(node, &question, SAVE_TIMEOUT).await == Some(true);
         let saves = others
@@ -186,7 +186,7 @@ impl Events {
             watch: None,
         };
         let asked_at = Timestamp::now();
-        let deleted_at = match self.host.call(request).await.map(|it| it.answer) {
+        let deleted_at = match self.host.accounts().call(request).await.map(|it| it.answer) {
             Err(Refusal::NoSuchAccount) => Some(asked_at),
             // The next owner's events must stay.
             Ok(Answer::Account(_, it)) if it.account_id() != id => Some(given_at),
@@ -231,8 +231,8 @@ impl Events {
     }
 
     async fn send_orders(&self, node: NodeId) {
-        let is_member = self.host.nodes().contains(&node);
-        if !self.host.knows_members() || (is_member && !self.host.is_up(node)) {
+        let is_member = self.host.node().nodes().contains(&node);
+        if !self.host.node().knows_members() || (is_member && !self.host.peers().is_up(node)) {
             return;
         }
         let (times, accounts): (Vec<_>, Vec<_>) = (self.erasures.orders.lock().iter())

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use axum::Json;
 use axum::extract::{Path, Query, State};
+use axum::{Extension, Json};
 use candor_events::{KINDS, format_time};
 use candor_mail::Address;
 use candor_recorder::EventTimes;
@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
 use super::{ANSWER_TIMEOUT, Events, Question};
+use crate::routes::Holder;
 use crate::{ApiError, Shared};
 
 pub const DEFAULT_LIMIT: usize = 100;
@@ -57,6 +58,7 @@ pub(crate) async fn of_cluster(
 
 pub(crate) async fn of_account(
     State(admin): Shared,
+    Extension(holder): Extension<Holder>,
     Path(address): Path<String>,
     Query(query): Query<HistoryQuery>,
 ) -> Result<Json<EventPage>, ApiError> {
@@ -66,7 +68,10 @@ pub(crate) async fn of_account(
     let address = address.ok().and_then(Result::ok);
     let name_unresolved = address.is_none();
     let address = address.unwrap_or(name.clone());
-    let search = query.checked(Some(address.clone()))?;
+    let search = Search {
+        only_token: holder.domain.map(|it| (holder.name, it)),
+        ..query.checked(Some(address.clone()))?
+    };
     // A request that could not look the new name up has left its event under that.
     let wants_admin = search.event.as_deref().is_none_or(|it| it == "admin");
     let by_new_name = (name != address && wants_admin).then(|| Search {
@@ -122,6 +127,7 @@ impl HistoryQuery {
             before: self.before.map(spell),
             contains: self.contains,
             limit,
+            only_token: None,
         })
     }
 }
@@ -129,7 +135,7 @@ impl HistoryQuery {
 impl Events {
     /// One page of what either search finds.
     async fn search(&self, search: Search, second: Option<Search>) -> EventPage {
-        let (limit, nodes) = (search.limit, self.host.nodes());
+        let (limit, nodes) = (search.limit, self.host.node().nodes());
         let ask = |it| self.ask_each::<Extract>(&nodes, Question::History(it), ANSWER_TIMEOUT);
         let answers = join_all([search].into_iter().chain(second).map(ask)).await;
         let (mut extracts, unanswered): (Vec<_>, Vec<_>) = answers.into_iter().unzip();

@@ -27,7 +27,7 @@ impl Events {
         let order = self.overseer.membership().growth_order;
         Extent {
             databases: self.host.layout().database_count(),
-            nodes: self.host.nodes().to_vec(),
+            nodes: self.host.node().nodes().to_vec(),
             is_growing: self.overseer.reaches_coordinator()
                 && order.is_some_and(|it| it.to.is_some()),
         }
@@ -42,7 +42,7 @@ impl Events {
     }
 
     pub(super) fn own_records(&self, databases: Vec<DatabaseId>) -> Records {
-        let record = |id| Some((id, self.host.assignment(id)?));
+        let record = |id| Some((id, self.host.node().assignment(id)?));
         databases.into_iter().filter_map(record).collect()
     }
 
@@ -70,8 +70,8 @@ impl Events {
             if self.overseer.reaches_coordinator() {
                 continue;
             }
-            let mut peers = host.nodes().to_vec();
-            peers.retain(|&it| it != host.me() && host.is_up(it));
+            let mut peers = host.node().nodes().to_vec();
+            peers.retain(|&it| it != host.me() && host.peers().is_up(it));
             let Some(peer) = turn.checked_rem(peers.len()).map(|place| peers[place]) else {
                 continue;
             };

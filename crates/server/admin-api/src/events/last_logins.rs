@@ -39,7 +39,7 @@ impl Events {
     /// Ask this before the databases, or a day that is just being saved is missed.
     pub(crate) async fn unsaved_logins(&self, accounts: &[Address]) -> (Vec<u32>, Vec<NodeId>) {
         let question = Question::UnsavedLogins(accounts.iter().map(Address::to_string).collect());
-        let nodes = self.host.nodes();
+        let nodes = self.host.node().nodes();
         let (answers, unanswered) = self
             .ask_each::<Vec<Option<Timestamp>>>(&nodes, question, QUICK_ANSWER_TIMEOUT)
             .await;

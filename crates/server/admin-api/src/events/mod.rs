@@ -1,5 +1,6 @@
 //! What the nodes have recorded, put together. Each node keeps the events of its own clients.
 
+mod cold;
 mod disk_search;
 mod erasures;
 pub mod history;
@@ -7,6 +8,7 @@ mod knowledge;
 mod last_logins;
 mod notes;
 mod revocations;
+mod sessions;
 pub mod timings;
 mod tokens;
 pub mod troubles;
@@ -20,6 +22,7 @@ use std::time::Duration;
 use candor_disk::DatabaseId;
 use candor_events::timings::{Operation, Recent};
 use candor_host::Host;
+use candor_login::{Sessions, SessionsOf};
 use candor_recorder::Recorder;
 use candor_recorder::history::Search;
 use candor_replica::NodeId;
@@ -44,6 +47,7 @@ pub struct Events {
     host: Host,
     overseer: Overseer,
     pub(crate) recorder: Recorder,
+    sessions: Sessions,
     oauth_keys: Option<candor_auth::oauth::Keys>,
     data_folder: Arc<Path>,
     disk_jobs: Arc<Semaphore>,
@@ -58,6 +62,8 @@ enum Question {
     /// Each account with how long ago it was deleted, since clocks may differ.
     Erase(Vec<(String, Duration)>),
     Timings,
+    Sessions(SessionsOf),
+    Kick(SessionsOf),
     UnsavedLogins(Vec<String>),
     /// With the tokens' hashes.
     SaveRevocations(Vec<String>),
@@ -75,6 +81,9 @@ enum Question {
     Tokens,
     Save(Box<candor_cluster::Membership>),
     KeepNote(DatabaseId, candor_cluster::SafeguardNote),
+    ColdReport,
+    ColdOrder(DatabaseId, candor_cold::Order),
+    ForgetColdSuspects,
 }
 
 impl Events {
@@ -82,6 +91,7 @@ impl Events {
         service: &HostService,
         overseer: Overseer,
         recorder: Recorder,
+        sessions: Sessions,
         oauth_keys: Option<candor_auth::oauth::Keys>,
         data_folder: &Path,
     ) -> Self {
@@ -89,6 +99,7 @@ impl Events {
             host: service.host.clone(),
             overseer,
             recorder,
+            sessions,
             oauth_keys,
             data_folder: data_folder.into(),
             disk_jobs: Semaphore::new(MAX_DISK_JOBS).into(),
@@ -98,6 +109,7 @@ impl Events {
         let answerer = events.clone();
         events
             .host
+            .peers()
             .serve_admin_questions(Box::new(move |it| Box::pin(answerer.clone().answer(it))));
         tokio::spawn(events.clone().keep_erasing(data_folder.into()));
         tokio::spawn(events.clone().keep_gathering_tokens());
@@ -134,6 +146,8 @@ impl Events {
                     all.filter(|it| it.1.count() > 0),
                 ))
             }
+            Question::Sessions(of) => serde_json::to_vec(&self.sessions.list(&of)),
+            Question::Kick(of) => serde_json::to_vec(&self.sessions.kick(&of)),
             Question::UnsavedLogins(accounts) => {
                 serde_json::to_vec(&self.recorder.logins.times_of(&accounts))
             }
@@ -143,7 +157,7 @@ impl Events {
             }
             Question::Revocations => serde_json::to_vec(&self.overseer.revoked_tokens()?),
             Question::KeepNote(database, note) => {
-                serde_json::to_vec(&self.host.take_over_note(database, note).await)
+                serde_json::to_vec(&self.host.order_notes().take_over_note(database, note).await)
             }
             Question::HasOwnToken => serde_json::to_vec(&self.overseer.has_own_token()),
             Question::SharedToken => serde_json::to_vec(&self.overseer.shared_token()),
@@ -157,6 +171,14 @@ impl Events {
             }
             Question::SearchDisks => serde_json::to_vec(&self.search_own_disks().await?),
             Question::Troubles => serde_json::to_vec(&self.own_troubles()),
+            Question::ColdReport => serde_json::to_vec(&self.host.cold().report()?),
+            Question::ColdOrder(database, order) => {
+                serde_json::to_vec(&self.host.cold().carry_out(database, order).await?)
+            }
+            Question::ForgetColdSuspects => {
+                self.host.cold().mail()?.forget_suspects();
+                serde_json::to_vec(&())
+            }
             Question::Extent => serde_json::to_vec(&self.own_extent()),
             Question::AddedDatabases => {
                 serde_json::to_vec(&self.overseer.membership().added_databases)
@@ -185,6 +207,7 @@ impl Events {
     ) -> Option<T> {
         let answer = self
             .host
+            .peers()
             .ask_admin(node, serde_json::to_vec(question).ok()?);
         serde_json::from_slice(&timeout(within, answer).await.ok()??).ok()
     }

@@ -15,7 +15,7 @@ impl Events {
     /// they do, but that proves nothing: a forcing may have to do without all their disks.
     pub(crate) async fn hand_note_over(&self, database: DatabaseId, note: SafeguardNote) -> bool {
         let (nodes, question) = (
-            self.host.copies(database),
+            self.host.node().copies(database),
             Question::KeepNote(database, note),
         );
         let (answers, _) = self

@@ -31,7 +31,7 @@ impl Events {
             let (saved, _) = self
                 .ask_each::<()>(&self.nodes_up(), question, within)
                 .await;
-            if 2 * saved.len() >= self.host.nodes().len() {
+            if 2 * saved.len() >= self.host.node().nodes().len() {
                 return true;
             }
         }
@@ -47,7 +47,7 @@ impl Events {
                 QUICK_ANSWER_TIMEOUT,
             )
             .await;
-        let are_most = 2 * answers.len() > self.host.nodes().len();
+        let are_most = 2 * answers.len() > self.host.node().nodes().len();
         self.overseer
             .learn(&revoking(answers.into_iter().flat_map(|it| it.1)));
         are_most
@@ -69,11 +69,11 @@ impl Events {
     }
 
     pub(super) fn nodes_up(&self) -> Vec<NodeId> {
-        let nodes = self.host.nodes();
+        let nodes = self.host.node().nodes();
         nodes
             .iter()
             .copied()
-            .filter(|&it| self.host.is_up(it))
+            .filter(|&it| self.host.peers().is_up(it))
             .collect()
     }
 }

@@ -51,7 +51,7 @@ pub(crate) async fn show(
 ) -> Result<Json<Timings>, ApiError> {
     let nodes = match query.node {
         Some(id) => vec![admin.node(id)?],
-        None => admin.host().nodes().to_vec(),
+        None => admin.host().node().nodes().to_vec(),
     };
     let asking = admin.events.ask_each::<BTreeMap<String, Recent>>(
         &nodes,

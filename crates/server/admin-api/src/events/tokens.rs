@@ -18,7 +18,7 @@ impl Events {
         answers
             .iter()
             .for_each(|it| self.overseer.learn_from_node(&it.1));
-        let are_most = 2 * answers.len() > self.host.nodes().len();
+        let are_most = 2 * answers.len() > self.host.node().nodes().len();
         self.has_gathered_tokens
             .fetch_or(are_most, Ordering::Relaxed);
     }
@@ -57,7 +57,7 @@ impl Events {
     /// Returns those of `nodes` that do not have `news` in their data folders.
     pub(crate) async fn have_saved(&self, nodes: &[NodeId], news: &Membership) -> Vec<NodeId> {
         let (up, mut lacking): (Vec<_>, Vec<_>) =
-            nodes.iter().partition(|&&it| self.host.is_up(it));
+            nodes.iter().partition(|&&it| self.host.peers().is_up(it));
         let question = Question::Save(Box::new(news.clone()));
         lacking.extend(self.ask_each::<()>(&up, question, SAVE_TIMEOUT).await.1);
         lacking.sort();

@@ -18,9 +18,9 @@ pub struct NodeTroubles {
     pub lacks_coordinator: bool,
     /// Those whose retiring or filling does not get on.
     pub stuck_disks: Vec<DiskNumber>,
-    /// See `Host::databases_broken_within`.
+    /// See `Copies::databases_broken_within`.
     pub broken_databases: Vec<DatabaseId>,
-    /// See `Host::disks_that_kept_lying`.
+    /// See `Disks::disks_that_kept_lying`.
     pub disks_that_kept_lying: Vec<DiskNumber>,
     /// Why it lacks the OAuth issuer's keys.
     pub oauth_problem: Option<String>,
@@ -32,11 +32,11 @@ impl Events {
     pub(super) fn own_troubles(&self) -> NodeTroubles {
         NodeTroubles {
             lacks_coordinator: !self.overseer.reaches_coordinator(),
-            stuck_disks: self.host.stuck_disks(),
-            broken_databases: self.host.databases_broken_within(BROKEN_SHOWN_FOR),
-            disks_that_kept_lying: self.host.disks_that_kept_lying(),
+            stuck_disks: self.host.disks().stuck_disks(),
+            broken_databases: self.host.copies().databases_broken_within(BROKEN_SHOWN_FOR),
+            disks_that_kept_lying: self.host.disks().disks_that_kept_lying(),
             oauth_problem: self.oauth_keys.as_ref().and_then(|it| it.problem()),
-            pages_repaired: self.host.pages_repaired(),
+            pages_repaired: self.host.node().pages_repaired(),
         }
     }
 

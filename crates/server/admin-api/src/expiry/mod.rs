@@ -56,7 +56,7 @@ fn rule_in_effect(order: Option<ExpiryOrder>, unix_seconds: u64) -> ExpiryRule {
 /// By the latest of the clocks that agree. A node that has just started has yet to hear the others'.
 async fn agreed_unix_seconds(host: &Host) -> Result<u64, ApiError> {
     for _ in 0..MAX_CLOCK_POLLS {
-        if let Some(range) = host.unix_seconds_range() {
+        if let Some(range) = host.node().unix_seconds_range() {
             return Ok(*range.end());
         }
         tokio::time::sleep(CLOCK_POLL_PAUSE).await;
@@ -76,7 +76,7 @@ pub(super) async fn set(State(admin): Shared, body: Bytes) -> Result<Json<Expiry
         junk_seconds,
         allow_short,
     } = parse_body(&body)?;
-    admin.host().await_level().await?;
+    admin.host().node().await_level().await?;
     match trash_seconds.into_iter().chain(junk_seconds).min() {
         Some(0) => {
             let why = "a period is not 0. To keep mail for ever, give `never`, or null";

@@ -97,6 +97,7 @@ impl Sweeper {
         (self
             .service
             .host
+            .copies()
             .own_slot_reports()
             .into_iter()
             .map(|it| it.0))
@@ -113,7 +114,7 @@ impl Sweeper {
         }
         let order = (self.recorded.and_then(|it| it.0)).max(self.overseer.expiry_order());
         rule_of(order).precision_seconds().ok_or(PutOff::NoRule)?;
-        let range = (self.service.host.unix_seconds_range()).ok_or(PutOff::NoTime)?;
+        let range = (self.service.host.node().unix_seconds_range()).ok_or(PutOff::NoTime)?;
         let (rule, unix_seconds) = match bound {
             TimeBound::Earliest => (super::rule_in_effect(order, *range.start()), *range.start()),
             TimeBound::Latest => (rule_of(order), *range.end()),
@@ -123,15 +124,20 @@ impl Sweeper {
 
     async fn sweep_database(&mut self, database: DatabaseId) -> Result<(), PutOff> {
         let (host, mut after) = (self.service.host.clone(), None);
-        host.await_level().await?;
-        host.ask_database(database, change(RetentionChange::CountTimeServed))
+        host.node().await_level().await?;
+        host.calls()
+            .ask_database(database, change(RetentionChange::CountTimeServed))
             .await?;
-        host.ask_database(database, Operation::Query(Query::AccountsConfirmed))
+        host.calls()
+            .ask_database(database, Operation::Query(Query::AccountsConfirmed))
             .await?;
         loop {
             let sweep = self.present_sweep(TimeBound::Earliest).await?;
             let query = Query::Retention(RetentionQuery::ToSweep { sweep, after });
-            let answer = host.ask_database(database, Operation::Query(query)).await?;
+            let answer = host
+                .calls()
+                .ask_database(database, Operation::Query(query))
+                .await?;
             let Answer::Retention(RetentionAnswer::ToSweep { accounts, next }) = answer else {
                 return Err(Refusal::Unavailable.into());
             };

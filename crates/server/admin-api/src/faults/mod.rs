@@ -44,12 +44,12 @@ pub(super) async fn act(
     let action: FaultAction = parse_body(&body)?;
     tracing::warn!(?action, "the fault injector was given an order");
     if let FaultAction::Script { database, .. } | FaultAction::FlipBit { database, .. } = action {
-        injectors = admin.injectors(Some(admin.host().disk_of(database)))?;
+        injectors = admin.injectors(Some(admin.host().disks().disk_of(database)))?;
     }
     for injector in injectors {
-        injector.set_hosted(admin.host().hosted().collect());
+        injector.set_hosted(admin.host().copies().hosted().collect());
         let (action, host) = (action.clone(), admin.host().clone());
-        blocking(move || injector.apply(action, || host.drop_page_cache())).await?;
+        blocking(move || injector.apply(action, || host.copies().drop_page_cache())).await?;
     }
     Ok(Json(serde_json::json!({})))
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::NameError;
 use crate::error::parse_body;
-use crate::routes::note_account;
+use crate::routes::{note_account, note_further_account};
 use crate::{ApiError, Shared};
 
 pub const MAX_IMPORTED: usize = 500;
@@ -53,13 +53,31 @@ pub struct RefusedAlias {
     pub error: String,
 }
 
+pub(crate) fn named_as_target(body: &Bytes) -> Result<Vec<Address>, ApiError> {
+    Ok(vec![parse_body::<AliasTarget>(body)?.account])
+}
+
+pub(crate) fn named_in_import(body: &Bytes) -> Result<Vec<Address>, ApiError> {
+    let aliases = parse_import(body)?.into_iter();
+    Ok(aliases.flat_map(|it| [it.alias, it.account]).collect())
+}
+
+fn parse_import(body: &Bytes) -> Result<Vec<NewAlias>, ApiError> {
+    let NewAliases { aliases } = parse_body(body)?;
+    if aliases.len() > MAX_IMPORTED {
+        let rule = format!("nothing was imported: send at most {MAX_IMPORTED} aliases at once");
+        return Err(ApiError::BadRequest(rule));
+    }
+    Ok(aliases)
+}
+
 pub(crate) async fn add(
     State(admin): Shared,
     Path(alias): Path<String>,
     body: Bytes,
 ) -> Result<StatusCode, ApiError> {
     let (alias, AliasTarget { account }) = (alias.parse::<Address>()?, parse_body(&body)?);
-    admin.host().await_level().await?;
+    admin.host().node().await_level().await?;
     let account = admin.account_named(&account).await?;
     note_account(&account.first_address, account.name());
     if alias == *account.name() {
@@ -75,16 +93,16 @@ pub(crate) async fn import(
     State(admin): Shared,
     body: Bytes,
 ) -> Result<Json<ImportedAliases>, ApiError> {
-    let NewAliases { aliases } = parse_body(&body)?;
-    admin.host().await_level().await?;
-    if aliases.len() > MAX_IMPORTED {
-        let rule = format!("nothing was imported: send at most {MAX_IMPORTED} aliases at once");
-        return Err(ApiError::BadRequest(rule));
-    }
+    let aliases = parse_import(&body)?;
+    admin.host().node().await_level().await?;
     let admin = &admin;
     let additions = aliases.into_iter().map(|new| async move {
         let result = match admin.account_named(&new.account).await {
-            Ok(account) => admin.point(&new.alias, &account, None).await,
+            Ok(account) => (admin.point(&new.alias, &account, None).await).inspect(|&is_new| {
+                if is_new {
+                    note_further_account(&account.first_address);
+                }
+            }),
             Err(error) => Err(error),
         };
         (new.alias, result)
@@ -110,7 +128,7 @@ pub(crate) async fn delete(
     Path(address): Path<String>,
 ) -> Result<StatusCode, ApiError> {
     let address: Address = address.parse()?;
-    admin.host().await_level().await?;
+    admin.host().node().await_level().await?;
     let alias = match admin.meaning(&address).await? {
         Meaning::Unused => return Err(NameError::NoAlias(address).into()),
         Meaning::Orphan { alias, .. } => alias,

@@ -5,12 +5,14 @@ use std::time::{Duration, Instant};
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use candor_login::Meaning;
-use candor_mail::{Address, AddressUse, Refusal};
+use candor_mail::{Address, AddressUse, Finding, Refusal, SCAN_LEVEL, Sought};
+use candor_operations::growth::listing::directory_after;
+use candor_service::scan::ClusterScan;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::NameError;
-use crate::growth::listing::directory_after;
+use crate::user_list::{parse_domain, scan_page};
 use crate::{Admin, ApiError, Shared};
 
 /// A page ends once it has so many, and so has under twice as many.
@@ -24,6 +26,8 @@ pub struct AliasQuery {
     /// The `next` of the previous page.
     pub after: Option<Address>,
     pub account: Option<Address>,
+    /// Only the aliases that are in this domain, and lead to one of its accounts.
+    pub domain: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -58,22 +62,21 @@ pub(crate) async fn list(
         Some(name) => Some(admin.account_named(name).await?.first_address),
         None => None,
     };
-    let (mut found, mut next, began) = (Vec::new(), query.after, Instant::now());
-    loop {
-        let entries = directory_after(admin.host(), next).await?;
-        next = entries.last().map(|it| it.0.clone());
-        for (address, entry) in entries {
-            if let AddressUse::Alias(alias) = entry
-                && !address.is_of_spelling_note()
-                && wanted.as_ref().is_none_or(|it| *it == alias.account)
-            {
-                found.push(describe(&admin, address));
-            }
+    let domain = query.domain.as_deref().map(parse_domain).transpose()?;
+    let is_in_domain = |address: &Address| domain.as_ref().is_none_or(|it| address.domain() == it);
+    let is_wanted = |alias: &Address, account: &Address| {
+        is_in_domain(alias)
+            && !alias.is_of_spelling_note()
+            && wanted.as_ref().is_none_or(|it| it == account)
+    };
+    // This cursor is an address of the domain. Below that level there is no token for one domain.
+    let (found, next) = match domain.as_deref() {
+        Some(domain) if admin.host().node().level() >= SCAN_LEVEL => {
+            ask_databases(&admin, domain, query.after, is_wanted).await?
         }
-        if next.is_none() || found.len() >= ENOUGH_FOR_A_PAGE || began.elapsed() > MAX_SCAN_TIME {
-            break;
-        }
-    }
+        _ => read_directories(&admin, query.after, is_wanted).await?,
+    };
+    let found = Vec::from_iter(found.into_iter().map(|it| describe(&admin, it)));
     let described: Vec<_> = stream::iter(found)
         .buffered(MAX_LOOKUPS_AT_ONCE)
         .try_collect()
@@ -81,8 +84,45 @@ pub(crate) async fn list(
     // Those of an earlier account at that address are not the wanted one's.
     let aliases =
         (described.into_iter().flatten()).filter(|it| wanted.is_none() || it.account_exists);
-    let aliases = aliases.collect();
+    let aliases = aliases.filter(|it| is_in_domain(&it.account)).collect();
     Ok(Json(AliasPage { aliases, next }))
+}
+
+/// Some aliases, and the cursor.
+type Candidates = (Vec<Address>, Option<Address>);
+
+/// `is_wanted` gets each alias, and the first address of its account.
+async fn ask_databases(
+    admin: &Admin,
+    domain: &str,
+    after: Option<Address>,
+    is_wanted: impl Fn(&Address, &Address) -> bool,
+) -> Result<Candidates, ApiError> {
+    let scan = ClusterScan::new(admin.host(), Some(domain), Sought::Aliases);
+    let mut found = scan_page(admin, &scan, after.as_ref(), ENOUGH_FOR_A_PAGE, None).await?;
+    let next = (found.get(ENOUGH_FOR_A_PAGE - 1)).map(|it| it.first_address.clone());
+    found.retain(|it| matches!(&it.finding, Finding::AliasOf(account) if is_wanted(&it.first_address, account)));
+    Ok((found.into_iter().map(|it| it.first_address).collect(), next))
+}
+
+async fn read_directories(
+    admin: &Admin,
+    after: Option<Address>,
+    is_wanted: impl Fn(&Address, &Address) -> bool,
+) -> Result<Candidates, Refusal> {
+    let (mut found, mut next, began) = (Vec::new(), after, Instant::now());
+    loop {
+        let entries = directory_after(admin.host(), next).await?;
+        next = entries.last().map(|it| it.0.clone());
+        for (address, entry) in entries {
+            if matches!(entry, AddressUse::Alias(alias) if is_wanted(&address, &alias.account)) {
+                found.push(address);
+            }
+        }
+        if next.is_none() || found.len() >= ENOUGH_FOR_A_PAGE || began.elapsed() > MAX_SCAN_TIME {
+            return Ok((found, next));
+        }
+    }
 }
 
 /// An account's present name is none of its aliases.

@@ -9,13 +9,13 @@ use candor_cluster::ValidityMarks;
 use candor_disk::DatabaseId;
 use candor_login::Meaning;
 use candor_mail::{Address, AddressUse, Refusal};
+use candor_operations::growth::listing::first_slots_after;
 use candor_store::Epoch;
 use futures_util::TryFutureExt;
 use futures_util::future::try_join_all;
 use tokio::sync::Mutex;
 
 use super::NameError;
-use crate::growth::listing::first_slots_after;
 use crate::{Admin, ApiError};
 
 const DATABASES_AT_ONCE: usize = 64;
@@ -43,24 +43,29 @@ impl Admin {
             has_had_renames: true,
             ..ValidityMarks::default()
         };
-        self.note_marks(marks).await
+        Ok(candor_operations::validity_marks::note_marks(&self.overseer, marks).await?)
     }
 
     /// Before the address gets an account or an alias.
     pub(crate) async fn put_name_back(&self, address: &Address) -> Result<(), ApiError> {
-        if !self.host().validity_marks().has_had_renames {
+        if !self.host().node().validity_marks().has_had_renames {
             return Ok(());
         }
         // This call also finds the address's present database.
         match self.meaning(address).await?.into_account() {
             Some(_) => Ok(()),
-            None => self.put_names_back(self.host().database_of(address)).await,
+            None => {
+                self.put_names_back(self.host().calls().database_of(address))
+                    .await
+            }
         }
     }
 
     pub(crate) async fn put_names_back(&self, database: DatabaseId) -> Result<(), ApiError> {
         let host = self.host();
-        if !host.validity_marks().has_had_renames || !host.are_accounts_in_doubt(database).await? {
+        if !host.node().validity_marks().has_had_renames
+            || !host.calls().are_accounts_in_doubt(database).await?
+        {
             return Ok(());
         }
         let lost = self.names_without_alias(database).await;
@@ -68,7 +73,7 @@ impl Admin {
             if let Meaning::FirstAddress(account) = self.meaning(&first_address).await?
                 && *account.name() == name
                 && self.meaning(&name).await?.into_account().is_none()
-                && host.database_of(&name) == database
+                && host.calls().database_of(&name) == database
             {
                 let version = account.profile.naming.version;
                 self.write_alias(&name, &account, Some(version)).await?;
@@ -90,7 +95,7 @@ impl Admin {
                 let owner = self.meaning(name).await?.into_account();
                 Ok::<_, Refusal>(owner.is_some_and(|it| it.first_address == first_address))
             };
-            if self.host().database_of(&first_address) == database
+            if self.host().calls().database_of(&first_address) == database
                 && version >= account.profile.naming.version
                 && !leads_here(account.name()).await?
                 && leads_here(&last_name).await?
@@ -104,7 +109,7 @@ impl Admin {
 
     /// After [`Self::repeat_undone_renames`]. If no record of a rename is left, only the operator knows the name.
     pub(crate) async fn require_names(&self, database: DatabaseId) -> Result<(), ApiError> {
-        if !self.host().validity_marks().has_had_renames {
+        if !self.host().node().validity_marks().has_had_renames {
             return Ok(());
         }
         let (lost, mut nameless) = (self.names_without_alias(database).await, Vec::new());
@@ -112,7 +117,7 @@ impl Admin {
             if let Meaning::FirstAddress(account) = self.meaning(&first_address).await?
                 && *account.name() == name
                 && [&first_address, &name]
-                    .map(|it| self.host().database_of(it))
+                    .map(|it| self.host().calls().database_of(it))
                     .contains(&database)
             {
                 // The name's own database may be in doubt too.
@@ -134,11 +139,12 @@ impl Admin {
         database: DatabaseId,
     ) -> Result<BTreeSet<(Address, Address)>, Refusal> {
         let (host, mut search) = (self.host(), self.lost_names.0.lock().await);
-        if search.timelines.get(&database) != Some(&host.timeline_of(database).await?) {
+        if search.timelines.get(&database) != Some(&host.calls().timeline_of(database).await?) {
             let mut fresh = Search::default();
             let all = Vec::from_iter(host.layout().database_ids());
             for some in all.chunks(DATABASES_AT_ONCE) {
-                let timelines = try_join_all(some.iter().map(|&id| host.timeline_of(id))).await?;
+                let timelines =
+                    try_join_all(some.iter().map(|&id| host.calls().timeline_of(id))).await?;
                 fresh.timelines.extend(some.iter().copied().zip(timelines));
             }
             fresh.unread.extend(all.into_iter().map(|id| (id, None)));

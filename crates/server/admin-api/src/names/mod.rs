@@ -107,7 +107,7 @@ impl Admin {
     }
 
     /// By its name or its first address.
-    async fn account_named(&self, address: &Address) -> Result<NamedAccount, ApiError> {
+    pub(crate) async fn account_named(&self, address: &Address) -> Result<NamedAccount, ApiError> {
         match self.meaning(address).await? {
             Meaning::Alias(_, account) if account.name() != address => {
                 let (alias, account) = (address.clone(), account.name().clone());
@@ -120,7 +120,9 @@ impl Admin {
     pub(crate) async fn send(&self, request: Request) -> Result<Reply, Refusal> {
         match self.service.call(request).await {
             // Only since the account was read.
-            Err(Refusal::PasswordChanged | Refusal::Suspended) => Err(Refusal::Unavailable),
+            Err(Refusal::PasswordChanged | Refusal::Suspended | Refusal::Kicked) => {
+                Err(Refusal::Unavailable)
+            }
             result => result,
         }
     }

@@ -23,13 +23,17 @@ pub struct NewName {
     pub to: Address,
 }
 
+pub(crate) fn new_name(body: &Bytes) -> Result<Vec<Address>, ApiError> {
+    Ok(vec![parse_body::<NewName>(body)?.to])
+}
+
 pub(crate) async fn run(
     State(admin): Shared,
     Path(address): Path<String>,
     body: Bytes,
 ) -> Result<StatusCode, ApiError> {
     let (from, NewName { to }) = (address.parse()?, parse_body(&body)?);
-    admin.host().await_level().await?;
+    admin.host().node().await_level().await?;
     let account = match admin.account_named(&from).await {
         // An earlier try has got through.
         Err(ApiError::Name(NameError::OnlyAlias { account, .. })) if account == to => {
@@ -65,7 +69,10 @@ impl Admin {
         let is_new_alias = self.saving_first(to, taken, claim).await?;
         let result = self.take_name(account, to).await;
         if let (Err(error), true) = (&result, is_new_alias) {
-            let is_final = !matches!(error, ApiError::Refused(it) if it.is_temporary());
+            let is_final = match error {
+                ApiError::Refused(refusal) => !refusal.is_temporary(),
+                other => !matches!(other, ApiError::RenameUnnoted),
+            };
             self.withdraw_claim(account, to, is_final).await?;
         }
         result

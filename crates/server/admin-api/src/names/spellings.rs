@@ -7,25 +7,33 @@ use std::time::Duration;
 use candor_disk::DatabaseId;
 use candor_host::Host;
 use candor_mail::{Refusal, SPELLING_NOTES_LEVEL};
+use candor_operations::growth::listing::first_slots_after;
 use candor_service::HostService;
 use candor_store::Epoch;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use tokio::sync::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::Admin;
-use crate::growth::listing::first_slots_after;
 
 const DATABASES_AT_ONCE: usize = 64;
 /// A database that takes longer for one page of addresses is taken to be offline.
 const PAGE_TIMEOUT: Duration = Duration::from_secs(5);
-const RETRY_PAUSE: Duration = Duration::from_secs(2);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The databases in doubt that one pass has served, with their timelines. A restored fleet confirms
-/// its databases one after another, and needs only that one pass.
+/// A restored fleet confirms its databases one after another, and needs only one pass.
 #[derive(Default)]
-pub struct SpellingPass(Mutex<BTreeMap<DatabaseId, Epoch>>);
+pub struct SpellingPass(Mutex<Pass>);
+
+#[derive(Default)]
+struct Pass {
+    number: u64,
+    /// The databases that were in doubt when it began, with their timelines.
+    serves: BTreeMap<DatabaseId, Epoch>,
+    /// Those whose addresses it has yet to go through.
+    unread: Vec<DatabaseId>,
+}
 
 impl Admin {
     /// Gives the databases that could not be gone through.
@@ -34,39 +42,50 @@ impl Admin {
     }
 
     /// Before the database's accounts are confirmed. It may have lost the notes of addresses that other
-    /// databases have. Those that are offline must not hold it up, so they are tried until they answer.
+    /// databases have. Gives those that are offline: until they have been read, it must stay in doubt.
     pub(crate) async fn put_spelling_notes_back(
         &self,
         database: DatabaseId,
-    ) -> Result<(), Refusal> {
+    ) -> Result<Vec<DatabaseId>, Refusal> {
         let host = self.host();
-        if host.level() < SPELLING_NOTES_LEVEL {
-            return Ok(());
+        if host.node().level() < SPELLING_NOTES_LEVEL {
+            return Ok(Vec::new());
         }
-        let mut served = self.spelling_pass.0.lock().await;
-        if served.remove(&database) == Some(host.timeline_of(database).await?) {
-            return Ok(());
-        }
-        let others = host.layout().database_ids().filter(|&it| it != database);
-        let in_doubt = join_all(others.map(|it| timeline_if_in_doubt(host, it))).await;
-        let (service, mut left) = (self.service.clone(), self.note_all_spellings().await);
-        *served = in_doubt.into_iter().flatten().collect();
-        tokio::spawn(async move {
-            while !left.is_empty() {
-                sleep(RETRY_PAUSE).await;
-                left = note_spellings_of(&service, left).await;
+        let timeline = host.calls().timeline_of(database).await?;
+        let mut pass = self.spelling_pass.0.lock().await;
+        let mut unread = pass.unread.clone();
+        if pass.serves.get(&database) != Some(&timeline) {
+            let all = host.layout().database_ids();
+            let in_doubt = join_all(all.map(|it| timeline_if_in_doubt(host, it))).await;
+            unread = self.note_all_spellings().await;
+            *pass = Pass {
+                number: pass.number + 1,
+                serves: in_doubt.into_iter().flatten().collect(),
+                unread: unread.clone(),
+            };
+        } else if !unread.is_empty() {
+            // The other confirmations do not wait in line for a database that is offline.
+            let number = pass.number;
+            drop(pass);
+            unread = note_spellings_of(&self.service, unread).await;
+            pass = self.spelling_pass.0.lock().await;
+            if pass.number == number {
+                pass.unread.retain(|it| unread.contains(it));
             }
-        });
-        Ok(())
+        }
+        if unread.is_empty() {
+            pass.serves.remove(&database);
+        }
+        Ok(unread)
     }
 }
 
 async fn timeline_if_in_doubt(host: &Host, database: DatabaseId) -> Option<(DatabaseId, Epoch)> {
     let asking = async {
-        let timeline = host.timeline_of(database).await.ok()?;
-        (host.are_accounts_in_doubt(database).await.ok()?).then_some((database, timeline))
+        let timeline = host.calls().timeline_of(database).await.ok()?;
+        (host.calls().are_accounts_in_doubt(database).await.ok()?).then_some((database, timeline))
     };
-    timeout(RETRY_PAUSE, asking).await.ok().flatten()
+    timeout(ANSWER_TIMEOUT, asking).await.ok().flatten()
 }
 
 /// Gives those that failed.

@@ -16,18 +16,22 @@ impl Admin {
         safeguard: Safeguard,
         write: impl Future<Output = Result<T, ApiError>>,
     ) -> Result<T, ApiError> {
-        let (host, database) = (self.host(), self.host().database_of(address));
-        let saved = host.save_order_first(database, address, safeguard).await;
+        let (host, database) = (self.host(), self.host().calls().database_of(address));
+        let saved = host
+            .order_notes()
+            .save_order_first(database, address.as_str(), safeguard)
+            .await;
         let Some(order) = saved.map_err(|it| self.explain_refused_order(it))? else {
             return write.await;
         };
         let result = write.await;
         let commit = match &result {
-            Ok(_) => (host.present_commit(database).await).or(Err(Refusal::InDoubt)),
+            Ok(_) => (host.calls().present_commit(database).await).or(Err(Refusal::InDoubt)),
             Err(ApiError::Refused(refusal)) => Err(refusal.clone()),
             Err(other) => Err(Refusal::Invalid(other.to_string())),
         };
-        host.end_order(order, commit.as_ref().copied());
+        host.order_notes()
+            .end_order(order, commit.as_ref().copied());
         result
     }
 
@@ -44,7 +48,7 @@ impl Admin {
                 continue;
             };
             if let Meaning::FirstAddress(account) = self.meaning(&note.account.parse()?).await?
-                && self.host().database_of(&account.first_address) == database
+                && self.host().calls().database_of(&account.first_address) == database
                 && account.name().as_str() != name
                 && !undone.has_deletion_of(&note.account)
             {
@@ -56,7 +60,11 @@ impl Admin {
 
     /// It deletes nothing. So if the name has gone back to another owner, the operator must choose.
     pub(crate) async fn repeat_saved_renames(&self, database: DatabaseId) -> Result<(), ApiError> {
-        let undone = self.host().all_undone_safeguards(database).await?;
+        let undone = self
+            .host()
+            .order_notes()
+            .all_undone_safeguards(database)
+            .await?;
         for (account, name) in self.undone_renames(database, &undone).await? {
             let owner = self.meaning(&name).await?.into_account();
             if owner.is_some_and(|it| it.first_address != account.first_address) {

@@ -3,13 +3,15 @@
 //! The planner remembers nothing: each round starts from the records, so another node can go on at
 //! any point. Two at once would only exceed the caps, since each order is a swap of one record.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use candor_cluster::{CoordinatorError, Orders, PlannerLease};
 use candor_disk::DatabaseId;
-use candor_planner::{ABSENT_TARGET_TIMEOUT, COPIES, Fleet, Health, Plan, PlannedMove, Reason};
-use candor_replica::{Move, NodeId};
+use candor_planner::{
+    ABSENT_TARGET_TIMEOUT, COPIES, Fleet, Health, Node, Plan, PlannedMove, Reason, Spread,
+};
+use candor_replica::Move;
 use futures_util::future::{join, join_all};
 use tokio::time::{sleep, timeout};
 
@@ -53,13 +55,16 @@ pub(super) async fn run(overseer: Overseer) {
 
 impl Duty {
     fn round(&self) -> Duration {
-        MIN_ROUND.max(ROUND_PER_NODE * self.overseer.0.host.nodes().len() as u32)
+        MIN_ROUND.max(ROUND_PER_NODE * self.overseer.0.host.node().nodes().len() as u32)
     }
 
     /// Among the candidates.
     fn rank(&self) -> Option<usize> {
-        let (host, nodes) = (&self.overseer.0.host, self.overseer.0.host.nodes());
-        let mut lowest = nodes.iter().filter(|&&it| host.is_up(it)).take(CANDIDATES);
+        let (host, nodes) = (&self.overseer.0.host, self.overseer.0.host.node().nodes());
+        let mut lowest = nodes
+            .iter()
+            .filter(|&&it| host.peers().is_up(it))
+            .take(CANDIDATES);
         lowest.position(|&node| node == host.me())
     }
 
@@ -69,7 +74,7 @@ impl Duty {
         let seen = coordinator.seen_orders().borrow().clone();
         // Only a survey shows a bad disk. With three nodes its copies would have nowhere to go.
         let interval = DISK_SURVEY_INTERVAL.min(overseer.rebuild_after() / 2);
-        if host.nodes().len() > COPIES && self.surveyed_at.elapsed() >= interval {
+        if host.node().nodes().len() > COPIES && self.surveyed_at.elapsed() >= interval {
             self.surveyed_at = Instant::now();
             overseer.observe(seen.clone()).await;
         }
@@ -90,21 +95,35 @@ impl Duty {
     fn may_have_work(&self, orders: &Orders) -> bool {
         let (overseer, host) = (&self.overseer, &self.overseer.0.host);
         let grace = ABSENT_TARGET_TIMEOUT.min(overseer.rebuild_after());
-        let is_unwanted = |node: &NodeId| match overseer.health_of(*node) {
+        let nodes = overseer.planned_nodes(host.node().nodes().iter().copied(), orders);
+        let spread = Spread::of(&nodes);
+        let nodes = BTreeMap::from_iter(nodes.iter().map(|it| (it.id, it)));
+        let is_unwanted = |node: &Node| match node.health {
             Health::Down(time) | Health::BadDisk(time) if time >= grace => true,
-            _ => orders.draining.contains(node),
+            _ => node.is_draining,
         };
         let is_misplaced = |id| {
-            let hosts = host.hosts(id);
-            let racks = hosts.iter().take(COPIES).map(|&it| overseer.rack_of(it));
-            hosts
-                .iter()
-                .any(|it| is_unwanted(it) || overseer.is_beyond_repair(*it, id))
-                || BTreeSet::from_iter(racks).len() < COPIES
+            let hosts = host
+                .node()
+                .hosts(id)
+                .into_iter()
+                .map(|it| nodes.get(&it).copied());
+            // One of them has been removed.
+            let Some(hosts) = hosts.collect::<Option<Vec<_>>>() else {
+                return true;
+            };
+            let copies = &hosts[..COPIES.min(hosts.len())];
+            let is_crowded =
+                |(rank, &it)| (spread.crowding(it, copies[..rank].iter().copied())).is_some();
+            (hosts.iter()).any(|it| is_unwanted(it) || overseer.is_beyond_repair(it.id, id))
+                || copies.iter().enumerate().any(is_crowded)
+                || (spread.lone_copy(copies).zip(host.node().assignment(id)))
+                    .is_some_and(|(lone, record)| copies[lone].id != record.preferred())
         };
         orders.rebalancing
             || orders.evening_actives
-            || (host.nodes().len() > COPIES && host.layout().database_ids().any(is_misplaced))
+            || (host.node().nodes().len() > COPIES
+                && host.layout().database_ids().any(is_misplaced))
     }
 
     async fn hold_lease(&mut self) -> Result<bool, CoordinatorError> {
@@ -112,7 +131,12 @@ impl Duty {
         let last = self.lease;
         let has_lapsed = |lease| last.is_some_and(|(it, at)| it == lease && at.elapsed() >= term);
         let host = &self.overseer.0.host;
-        let reach = host.nodes().iter().filter(|&&it| host.is_up(it)).count();
+        let reach = host
+            .node()
+            .nodes()
+            .iter()
+            .filter(|&&it| host.peers().is_up(it))
+            .count();
         // To a node that is cut off all others are down. It sees work, and can order none of it.
         if reach < 2 {
             return Ok(false);
@@ -124,7 +148,7 @@ impl Duty {
             earlier.is_some_and(|it| it.holder == lease.holder && it != lease)
         };
         let is_cut_off = |lease: PlannerLease| {
-            lease.reach < reach && (!host.is_up(lease.holder) || has_lasted(lease))
+            lease.reach < reach && (!host.peers().is_up(lease.holder) || has_lasted(lease))
         };
         let may = |lease: Option<PlannerLease>| {
             has_lapsed(lease)
@@ -165,7 +189,10 @@ impl Duty {
             coordinator.change_orders(change).await?;
         }
         for &(database, node) in plan.prefer.iter().take(PREFERENCES_PER_ROUND) {
-            host.prefer(database, node);
+            host.steering().prefer(database, node);
+        }
+        for &(database, node) in plan.lead.iter().take(PREFERENCES_PER_ROUND) {
+            host.steering().switchover(database, node);
         }
         let begin = async |it: &PlannedMove| {
             let (database, leaving, joining, reason) = (it.database, it.from, it.to, it.reason);
@@ -173,7 +200,11 @@ impl Duty {
                 ?reason,
                 "database {database}: moving its copy on node {leaving} to node {joining}"
             );
-            if let Err(refusal) = host.move_copy(database, Move { leaving, joining }).await {
+            if let Err(refusal) = host
+                .steering()
+                .move_copy(database, Move { leaving, joining })
+                .await
+            {
                 tracing::warn!("database {database}: {refusal}");
             }
         };
@@ -181,7 +212,7 @@ impl Duty {
             tracing::info!(
                 "database {database}: cancelling a move that cannot finish, or can wait"
             );
-            _ = host.cancel_move(database).await;
+            _ = host.steering().cancel_move(database).await;
         };
         let cap = self.overseer.policy().moves_in_fleet as usize;
         let orders = join(

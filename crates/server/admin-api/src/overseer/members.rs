@@ -26,13 +26,11 @@ impl Overseer {
         self.0.membership.borrow().clone()
     }
 
-    /// With those that were removed. The config has the last word on addresses and racks.
+    /// With those that were removed. The config has the last word on addresses, racks and sites.
     pub fn members(&self) -> BTreeMap<NodeId, Member> {
         let known = self.membership();
-        let added = (known.added.keys()).filter_map(|&it| Some((it, known.added_member(it)?)));
-        let mut members = BTreeMap::from_iter(added);
-        members.extend(self.0.cluster.members.clone());
-        members
+        let ids = known.added.keys().chain(self.0.cluster.members.keys());
+        ids.filter_map(|&it| Some((it, self.member(it)?))).collect()
     }
 
     pub fn expiry_order(&self) -> Option<candor_cluster::ExpiryOrder> {
@@ -112,7 +110,9 @@ impl Overseer {
                 .members
                 .removed
                 .contains(&node);
-            return (host.knows_members() && host.nodes().contains(&node) && !is_removed)
+            return (host.node().knows_members()
+                && host.node().nodes().contains(&node)
+                && !is_removed)
                 .then_some(node);
         }
         holder()
@@ -126,21 +126,31 @@ impl Overseer {
 
     pub fn learn_from_node(&self, news: &Membership) {
         let host = &self.0.host;
-        self.0.membership.send_if_modified(|known| {
+        let has_changed = self.0.membership.send_if_modified(|known| {
             let has_changed = known.merge(news);
             // Before any node is added, or it could link without its key.
-            host.keyring().follow(known);
-            known.removed.iter().for_each(|&it| host.remove_node(it));
-            (known.added.iter()).for_each(|(&node, it)| host.add_node(node, &it.peer));
-            host.learn_validity_marks(known.validities);
+            host.peers().keyring().follow(known);
+            known
+                .removed
+                .iter()
+                .for_each(|&it| host.node().remove_node(it));
+            host.node().remember_removals(&known.removed, false);
+            (known.added.iter()).for_each(|(&node, it)| host.peers().add_node(node, &it.peer));
+            host.node().learn_validity_marks(known.validities);
+            if known.has_had_domain_limits {
+                host.accounts().learn_of_domain_limits(true);
+            }
             if let Some(order) = &known.default_folders {
                 // It was checked before it was recorded.
-                host.set_default_folders(
+                host.accounts().set_default_folders(
                     crate::default_folders::parse(&order.folders).unwrap_or_default(),
                 );
             }
             has_changed
         });
+        if has_changed {
+            self.describe_nodes();
+        }
     }
 
     /// Before an order is confirmed, so that the coordinator is not alone in knowing it.
@@ -164,7 +174,10 @@ impl Overseer {
             () = self.follow_coordinator() => {}
             () = self.keep_in_coordinator() => {}
             () = self.tell_host_of_holds() => {}
+            () = self.tell_host_of_domain_limits() => {}
+            () = self.begin_remembering_removals() => {}
             () = self.announce_rack(roster) => {}
+            () = self.announce_site(roster) => {}
             () = self.end_earlier_credentials(roster) => {}
             () = self.keep_in_folder(folder, roster) => {}
         }
@@ -216,19 +229,43 @@ impl Overseer {
         }
     }
 
-    /// Only once both the data folder and the coordinator have been read. Never ends.
-    async fn tell_host_of_holds(&self) {
-        _ = self.0.has_read_members.subscribe().wait_for(|it| *it).await;
+    async fn learn_from_coordinator(&self) {
         loop {
             match self.0.coordinator.orders().await {
                 Ok(orders) => break self.learn(&orders.members),
                 Err(_) => sleep(RETRY_PAUSE).await,
             }
         }
+    }
+
+    /// Never ends.
+    async fn begin_remembering_removals(&self) {
+        self.learn_from_coordinator().await;
+        // While this is borrowed, no removal can be learned and left out.
+        (self.0.host.node()).remember_removals(&self.0.membership.borrow().removed, true);
+        std::future::pending().await
+    }
+
+    /// Once the data folder or the coordinator has been read. Never ends.
+    async fn tell_host_of_domain_limits(&self) {
+        tokio::select! {
+            () = self.await_data_folder(Duration::MAX) => {}
+            () = self.learn_from_coordinator() => {}
+        }
+        let has_had_any = self.0.membership.borrow().has_had_domain_limits;
+        self.0.host.accounts().learn_of_domain_limits(has_had_any);
+        std::future::pending().await
+    }
+
+    /// Only once both the data folder and the coordinator have been read. Never ends.
+    async fn tell_host_of_holds(&self) {
+        _ = self.0.has_read_members.subscribe().wait_for(|it| *it).await;
+        self.learn_from_coordinator().await;
         let mut changes = self.0.membership.subscribe();
         loop {
             self.0
                 .host
+                .order_notes()
                 .set_has_had_holds(changes.borrow_and_update().has_had_holds);
             (changes.changed().await).expect("`self` has the sender");
         }
@@ -279,7 +316,7 @@ impl Overseer {
             sleep(RETRY_PAUSE).await;
         };
         self.learn_from_node(&saved);
-        self.0.host.note_saved_validity_marks();
+        self.0.host.node().note_saved_validity_marks();
         roster.note_removals_read();
         self.0.has_read_members.send_replace(true);
         loop {

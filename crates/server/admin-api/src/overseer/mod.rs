@@ -5,8 +5,8 @@ mod duty;
 mod members;
 mod observe;
 mod outages;
+mod places;
 mod stalls;
-mod stand_ins;
 mod stopping;
 
 use std::collections::BTreeMap;
@@ -35,6 +35,8 @@ struct Shared {
     has_read_members: watch::Sender<bool>,
     saved_membership: watch::Sender<Membership>,
     outages: Mutex<BTreeMap<NodeId, outages::Outages>>,
+    describing: Mutex<()>,
+    site_last_down: Mutex<BTreeMap<String, Instant>>,
     bad_disk_since: Mutex<BTreeMap<NodeId, Instant>>,
     broken_copies: Mutex<broken_copies::BrokenCopies>,
     stalls: Mutex<stalls::Stalls>,
@@ -54,7 +56,7 @@ impl Overseer {
         membership.link_keys = link_keys
             .filter(|it| cluster.added.contains(&it.0))
             .collect();
-        crate::growth::duties::start(&host, &coordinator);
+        candor_operations::growth::duties::start(&host, &coordinator);
         let overseer = Self(Arc::new(Shared {
             host,
             coordinator,
@@ -63,24 +65,23 @@ impl Overseer {
             has_read_members: watch::Sender::new(false),
             saved_membership: Default::default(),
             outages: Mutex::default(),
+            describing: Mutex::default(),
+            site_last_down: Mutex::default(),
             bad_disk_since: Mutex::default(),
             broken_copies: Mutex::default(),
             stalls: Mutex::default(),
         }));
-        tokio::spawn(overseer.clone().keep_describing_nodes());
+        overseer.describe_nodes();
         tokio::spawn(duty::run(overseer.clone()));
         overseer
     }
 
-    /// A node without one is its own rack, under a name that no config can give.
-    pub fn rack_of(&self, node: NodeId) -> String {
-        let added = self.0.membership.borrow().added_member(node);
-        let member = self.0.cluster.members.get(&node).or(added.as_ref());
-        (member.and_then(|it| it.rack.clone())).unwrap_or_else(|| format!("node {node}"))
+    pub(crate) fn host(&self) -> &Host {
+        &self.0.host
     }
 
     pub fn policy(&self) -> Policy {
-        Policy::new(self.0.host.nodes().len(), self.rebuild_after())
+        Policy::new(self.0.host.node().nodes().len(), self.rebuild_after())
     }
 
     fn rebuild_after(&self) -> Duration {

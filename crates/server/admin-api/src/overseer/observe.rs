@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use candor_cluster::Orders;
 use candor_disk::DatabaseId;
 use candor_host::{CopyReport, NodeReport};
-use candor_planner::{COPIES, Database, Fleet, Health, Node, Plan, RackId};
+use candor_planner::{COPIES, Database, Fleet, Health, Plan};
 use candor_replica::{Assignment, NodeId};
 use candor_store::PAGE_BYTES;
 use parking_lot::Mutex;
@@ -25,7 +25,7 @@ pub struct Observation {
 impl Overseer {
     /// Asks every node, which takes a second at most.
     pub async fn observe(&self, orders: Orders) -> Observation {
-        let survey = Survey::take(&self.0.host, &self.0.host.nodes()).await;
+        let survey = Survey::take(&self.0.host, &self.0.host.node().nodes()).await;
         let overseer = self.clone();
         // For a large fleet this is too long to do among the sessions.
         let work = tokio::task::spawn_blocking(move || overseer.conclude(&survey, &orders));
@@ -37,10 +37,11 @@ impl Overseer {
     }
 
     pub(super) fn note_links(&self) {
+        self.note_sites_down();
         let (host, mut reach) = (&self.0.host, 0);
         let mut all = self.0.outages.lock();
-        for &node in host.nodes().iter() {
-            let is_up = host.is_up(node);
+        for &node in host.node().nodes().iter() {
+            let is_up = host.peers().is_up(node);
             reach += usize::from(is_up);
             let noted = Outages::note(
                 all.remove(&node),
@@ -73,22 +74,6 @@ impl Overseer {
         let host = &self.0.host;
         self.note_links();
         let mut stalled = (self.0.stalls.lock()).note(host, survey, self.rebuild_after());
-        let mut racks = BTreeMap::new();
-        let mut describe_node = |&id: &NodeId| {
-            let report = survey.report(id);
-            if let Some(report) = report {
-                note(&self.0.bad_disk_since, id, has_bad_disk(report));
-                self.note_broken_copies(id, report);
-            }
-            let unused = RackId(racks.len() as u32);
-            Node {
-                id,
-                rack: *racks.entry(self.rack_of(id)).or_insert(unused),
-                health: self.health_of(id),
-                is_draining: orders.draining.contains(&id),
-                room_bytes: report.and_then(|it| Some(it.space?.spare_bytes)),
-            }
-        };
         let (mut databases, mut moves) = (Vec::new(), Vec::new());
         for id in host.layout().database_ids() {
             let (database, moving) = self.describe_database(survey, id);
@@ -100,8 +85,17 @@ impl Overseer {
         named.extend(databases.iter().filter_map(|it| Some(it.moving?.1)));
         let removed = self.membership().removed;
         let mut ids = BTreeSet::from_iter(removed.intersection(&named).copied());
-        ids.extend(host.nodes().iter());
-        let nodes = ids.iter().map(&mut describe_node).collect();
+        ids.extend(host.node().nodes().iter());
+        for &id in &ids {
+            if let Some(report) = survey.report(id) {
+                note(&self.0.bad_disk_since, id, has_bad_disk(report));
+                self.note_broken_copies(id, report);
+            }
+        }
+        let mut nodes = self.planned_nodes(ids.iter().copied(), orders);
+        for node in &mut nodes {
+            node.room_bytes = (survey.report(node.id)).and_then(|it| Some(it.space?.spare_bytes));
+        }
         let fleet = Fleet {
             nodes,
             databases,
@@ -122,7 +116,10 @@ impl Overseer {
 
     fn describe_database(&self, survey: &Survey, id: DatabaseId) -> (Database, Option<MoveStatus>) {
         let host = &self.0.host;
-        let known = host.assignment(id).filter(|it| it.copies.len() == COPIES);
+        let known = host
+            .node()
+            .assignment(id)
+            .filter(|it| it.copies.len() == COPIES);
         // Without a record, nothing may be planned for it.
         let leader = known.as_ref().and_then(|_| survey.leader(id));
         let record = known.unwrap_or_else(|| Assignment::new(host.layout().copies(id)));

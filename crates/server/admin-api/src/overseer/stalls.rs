@@ -55,7 +55,7 @@ impl Stalls {
 }
 
 fn stalled_move(host: &Host, survey: &Survey, id: DatabaseId) -> Option<(u64, NodeId)> {
-    let record = host.assignment(id)?;
+    let record = host.node().assignment(id)?;
     let (target, (of, _)) = (record.moving?.joining, survey.leader(id)?);
     let copy = survey.report(target)?.copies.get(&id);
     let follows = matches!(copy, Some(CopyReport::Open(it)) if it.role == RoleName::Passive { of });

@@ -29,22 +29,44 @@ impl Overseer {
             .collect()
     }
 
-    /// While a copy is out, a database's last stand-in is its third disk.
+    /// While a site is down, the others have no node to spare. And a commit needs a second site.
+    pub fn obstacles_of_sites(&self, stopped: NodeId) -> Vec<String> {
+        let mut sites = self.sites();
+        sites.retain(|name, _| !self.is_site_gone(name));
+        let has_several = sites.len() > 1;
+        let obstacle = |(name, nodes): (String, Vec<NodeId>)| {
+            let up = Vec::from_iter(nodes.iter().filter(|&&it| self.0.host.peers().is_up(it)));
+            match up[..] {
+                [] if !nodes.contains(&stopped) => Some(format!("site {name} is down")),
+                [&last] if last == stopped && has_several && nodes.len() > 1 => Some(format!(
+                    "node {stopped} is the last of site {name} that is up"
+                )),
+                _ => None,
+            }
+        };
+        sites.into_iter().filter_map(obstacle).collect()
+    }
+
+    /// While copies are out, stand-ins make up a database's three disks.
     fn obstacles_as_stand_in(&self, stopped: NodeId) -> impl Iterator<Item = String> {
         let host = &self.0.host;
         let is_third_disk = move |&database: &DatabaseId| {
-            host.assignment(database).is_some_and(|record| {
-                let mut others = record
+            host.node().assignment(database).is_some_and(|record| {
+                let others = record
                     .stand_ins
                     .iter()
                     .flatten()
                     .filter(|&&it| it != stopped);
                 record.ackers.len() < 2
                     && !record.copies.contains(&stopped)
-                    && !others.any(|&it| host.is_up(it))
+                    && others.filter(|&&it| host.peers().is_up(it)).count() + record.ackers.len()
+                        < 2
             })
         };
-        let databases = host.databases_with_stand_in(stopped).into_iter();
+        let databases = host
+            .stand_ins()
+            .databases_with_stand_in(stopped)
+            .into_iter();
         databases.filter(is_third_disk).map(move |database| {
             format!("database {database} has a copy out, and node {stopped} is its last stand-in")
         })
@@ -59,8 +81,10 @@ impl Overseer {
             &self.0.host,
             BTreeSet::from_iter(partners.values().copied()),
         );
-        let reach = host.reach_of(node, others.iter().copied().collect());
-        let (Some(report), Some(reach)) = join(host.report(node), reach).await else {
+        let reach = host
+            .peers()
+            .reach_of(node, others.iter().copied().collect());
+        let (Some(report), Some(reach)) = join(host.peers().report(node), reach).await else {
             return vec![format!("node {node} would be needed, and does not answer")];
         };
         let unreached = others.iter().filter(|it| !reach.nodes.contains(it));

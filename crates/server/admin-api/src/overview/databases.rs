@@ -15,8 +15,9 @@ use crate::words::{count, name_nodes};
 
 pub(super) fn add_problems(status: &ClusterStatus, problems: &mut Vec<Problem>) {
     let up = BTreeSet::from_iter(status.nodes.iter().filter(|it| it.up).map(|it| it.id));
+    let given_up = BTreeSet::from_iter(status.nodes_of_gone_sites());
     for database in &status.databases {
-        let found = of_service(database)
+        let found = of_service(database, &given_up)
             .into_iter()
             .chain(of_copies(database, &up));
         problems.extend(found.map(|it| it.of([database.id])));
@@ -33,7 +34,7 @@ pub(super) fn add_problems(status: &ClusterStatus, problems: &mut Vec<Problem>) 
     }
 }
 
-fn of_service(database: &DatabaseStatus) -> Vec<Problem> {
+fn of_service(database: &DatabaseStatus, given_up: &BTreeSet<NodeId>) -> Vec<Problem> {
     let (id, mut problems) = (database.id, Vec::new());
     let mut add = |severity, kind, text| problems.push(Problem::new(severity, kind, text));
     if database.state != DatabaseState::Online {
@@ -50,8 +51,18 @@ fn of_service(database: &DatabaseStatus) -> Vec<Problem> {
         .count()
         < 2
     {
-        let text = format!("Database {id} can save no mail: fewer than two of its copies work.");
-        add(Critical, ProblemKind::DatabaseOffline, text);
+        let mut down = (database.copies.iter()).filter(|it| it.state == CopyState::Down);
+        let (kind, state) = match down.all(|it| given_up.contains(&it.node)) {
+            true => (
+                ProblemKind::CopyUnhealthy,
+                "serves from its last copy. Stop no node until it has a second",
+            ),
+            false => (
+                ProblemKind::DatabaseOffline,
+                "can save no mail: fewer than two of its copies work",
+            ),
+        };
+        add(Critical, kind, format!("Database {id} {state}."));
     }
     if let Some(shortage) = &database.short_of_room {
         let text = format!("Database {id} is SHORT OF ROOM, so {shortage}.");

@@ -1,11 +1,13 @@
 //! `GET /v1/overview`: a verdict, what is wrong, and a row for each node. See `docs/operating/status.md`.
 
 mod cluster;
+mod cold;
 mod databases;
 mod disks;
 mod nodes;
 mod problem;
 mod second_look;
+mod sites;
 #[cfg(test)]
 mod tests;
 
@@ -20,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use crate::events::troubles::NodeTroubles;
 use crate::fleet::MoveUnderWay;
 use crate::quarantine::Quarantine;
-use crate::status::{ClusterStatus, CopyState, DatabaseState, DatabaseStatus};
+use crate::status::{ClusterStatus, CopyState, DatabaseState, DatabaseStatus, SiteStatus};
 use crate::words::count;
 use crate::{Admin, archive, doubt};
 
@@ -48,6 +50,8 @@ pub struct Overview {
     pub problem_counts: BTreeMap<ProblemKind, usize>,
     /// The worst first.
     pub problems: Vec<Problem>,
+    #[serde(default)]
+    pub sites: Vec<SiteStatus>,
     pub nodes: Vec<NodeRow>,
     /// The status of a few that are not healthy, the offline ones first. If there are only a few, all.
     pub worst_databases: Vec<DatabaseStatus>,
@@ -89,13 +93,14 @@ impl Admin {
     pub(crate) async fn overview(&self) -> Overview {
         let host = self.host();
         let may_be_in_doubt = |&id: &DatabaseId| {
-            (host.assignment(id)).is_none_or(|it| it.epoch.starts_timeline(Epoch(0)))
+            (host.node().assignment(id)).is_none_or(|it| it.epoch.starts_timeline(Epoch(0)))
         };
         let forced = Vec::from_iter(host.layout().database_ids().filter(may_be_in_doubt));
         let deadline = tokio::time::Instant::now() + ANSWER_TIMEOUT;
-        let (survey, archive, doubt, troubles) = tokio::join!(
+        let (survey, archive, cold, doubt, troubles) = tokio::join!(
             self.survey(ANSWER_TIMEOUT),
             archive::status_within(host, ANSWER_TIMEOUT),
+            self.cold_status(ANSWER_TIMEOUT),
             doubt::ask(host, forced, ANSWER_TIMEOUT),
             self.events.troubles(ANSWER_TIMEOUT),
         );
@@ -110,7 +115,14 @@ impl Admin {
         };
         let mut status = self.conclude(&survey);
         second_look::look_again(host, &mut status.databases, deadline).await;
-        Overview::new(ClusterStatus { archive, ..status }, supplement)
+        Overview::new(
+            ClusterStatus {
+                archive,
+                cold,
+                ..status
+            },
+            supplement,
+        )
     }
 }
 
@@ -123,6 +135,8 @@ impl Overview {
         nodes::add_own_reports(&supplement.troubles, &mut nodes, &mut problems);
         disks::raise_stuck(&supplement.troubles, &mut problems);
         databases::add_problems(&status, &mut problems);
+        problems.extend(sites::problems(&status.sites));
+        cold::add_problems(&status, &mut problems);
         problems.sort_by_key(|it| (it.severity, it.kind));
         let (verdict, headline) = judge(&problems);
         let (problem_count, mut problem_counts) = (problems.len(), BTreeMap::new());
@@ -151,6 +165,7 @@ impl Overview {
             problem_count,
             problem_counts,
             problems,
+            sites: status.sites.clone(),
             nodes,
             quarantine: supplement.quarantine,
             moves: moves.collect(),

@@ -18,6 +18,7 @@ use crate::words::{count, name_nodes};
 pub struct NodeRow {
     pub id: NodeId,
     pub rack: String,
+    pub site: Option<String>,
     pub state: NodeState,
     pub version: Option<String>,
     pub copies: usize,
@@ -51,6 +52,7 @@ pub(super) fn rows(status: &ClusterStatus, problems: &mut Vec<Problem>) -> Vec<N
         NodeRow {
             id: node.id,
             rack: node.rack.clone(),
+            site: node.site.clone(),
             state: match node.up {
                 false => NodeState::Down,
                 true if node.suspected.is_some() => NodeState::Suspected,

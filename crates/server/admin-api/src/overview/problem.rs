@@ -32,6 +32,7 @@ pub enum Severity {
 #[serde(rename_all = "snake_case")]
 pub enum ProblemKind {
     Coordinator,
+    SiteDown,
     NodeDown,
     NodeSuspected,
     NoVote,
@@ -54,9 +55,11 @@ pub enum ProblemKind {
     Diverged,
     SetAside,
     CopyUnhealthy,
+    SiteLoss,
     Move,
     OldCopies,
     Archive,
+    Cold,
     Growth,
     OauthKeys,
     /// One that only a later release knows.

@@ -16,7 +16,7 @@ const PAUSE: Duration = Duration::from_millis(200);
 /// Asks again after the databases that were not online, if `deadline` leaves time for that.
 pub(super) async fn look_again(host: &Host, databases: &mut [DatabaseStatus], deadline: Instant) {
     let offline = databases.iter().filter(|it| !is_online(it));
-    let nodes = BTreeSet::from_iter(offline.flat_map(|it| host.hosts(it.id)));
+    let nodes = BTreeSet::from_iter(offline.flat_map(|it| host.node().hosts(it.id)));
     if nodes.is_empty() || Instant::now() + PAUSE >= deadline {
         return;
     }

@@ -8,7 +8,7 @@ const NODES: u32 = 150;
 fn healthy_fleet() -> ClusterStatus {
     let node = |id| NodeStatus {
         up: true,
-        ..Survey::new(BTreeMap::new()).node(NodeId(id), None)
+        ..NodeStatus::of(&Survey::new(BTreeMap::new()), NodeId(id), None)
     };
     let database = |id: u32| {
         let mut database = conclude([active(3, &[2, 3]), passive(1, 3), passive(1, 3)].map(Some));
@@ -28,6 +28,8 @@ fn healthy_fleet() -> ClusterStatus {
         nodes: (1..=NODES).map(node).collect(),
         databases: (0..2400).map(database).collect(),
         archive: None,
+        sites: Vec::new(),
+        cold: None,
     }
 }
 

@@ -1,76 +1,43 @@
-//! What comes before every handler: the token, its role, the parameters, and the event.
+//! What comes before every handler: the token, its scope and its role, the parameters, and the event.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::time::Instant;
 
 use axum::RequestExt;
+use axum::body::Bytes;
 use axum::extract::{Path, Query, Request, State};
+use axum::http::Method;
 use axum::http::header::AUTHORIZATION;
-use axum::http::{Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use candor_events::timings::{self, Operation};
-use candor_events::{Client, Event, EventId, Kind, Outcome, clipped};
+use candor_events::{Client, Outcome, clipped};
 use candor_mail::Address;
-use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use super::sender::Sender;
+use super::audit::{Action, Audit};
+use super::scope::DomainCheck;
+use super::sender::{Sender, read_body};
 use super::{About, Role};
 use crate::connection::Connection;
 use crate::events::history::NAME_LOOKUP_TIMEOUT;
 use crate::{Admin, ApiError};
-
-const TRANSFER_EVENT_INTERVAL: Duration = Duration::from_secs(60);
-
-/// In a response, a kind of call that one command makes thousands of times for an account. Each kind
-/// leaves one event a minute.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum TransferCall {
-    Reading,
-    Copying,
-}
 
 /// Whose token a request came with.
 #[derive(Clone)]
 pub(crate) struct Holder {
     pub name: String,
     pub role: Role,
-}
-
-/// In a response, the account that it was about, if the path does not name it.
-#[derive(Clone)]
-pub(crate) struct Subject(pub Address);
-
-#[derive(Default)]
-struct NotedAccounts {
-    /// Its first address, and its name.
-    account: OnceLock<(Address, Address)>,
-    /// Each gets an event of its own.
-    further: Mutex<Vec<Address>>,
-}
-
-tokio::task_local! {
-    static NOTED_ACCOUNTS: Arc<NotedAccounts>;
-}
-
-/// Makes this request's event that account's, even if the client leaves before the answer.
-pub(crate) fn note_account(first_address: &Address, name: &Address) {
-    _ = NOTED_ACCOUNTS.try_with(|it| it.account.set((first_address.clone(), name.clone())));
-}
-
-/// For a request that changes several accounts: puts its event into this one's history too.
-pub(crate) fn note_further_account(first_address: &Address) {
-    _ = NOTED_ACCOUNTS.try_with(|it| it.further.lock().push(first_address.clone()));
+    /// It reaches nothing outside this one.
+    pub domain: Option<String>,
 }
 
 pub(super) struct Guard {
     admin: Arc<Admin>,
     about: About,
     parameters: Vec<String>,
-    /// When the last event was, by token, path and kind of call.
-    recorded: Mutex<BTreeMap<(String, String, TransferCall), Instant>>,
+    audit: Audit,
 }
 
 pub(super) async fn check(
@@ -97,54 +64,63 @@ pub(super) async fn check(
     let parts = request
         .extract_parts::<Path<BTreeMap<String, String>>>()
         .await;
-    let mut action = Action {
-        guard: &guard,
-        account: parts.ok().and_then(|it| it.get("address")?.parse().ok()),
-        path: clipped(crate::tokens::without_secret(request.uri().path()).as_bytes()).into(),
-        client: Client {
-            protocol: "admin",
-            address: connection.address(),
-            ..Client::default()
-        },
-        token: holder.name.clone(),
-        status: None,
-        transfer_call: None,
-        noted: Arc::default(),
+    let parts = parts.map(|it| it.0).unwrap_or_default();
+    // A domain's token cannot write into another domain's histories, or have its names looked up.
+    let account = (parts
+        .get("address")
+        .and_then(|it| it.parse::<Address>().ok()))
+    .filter(|it| holder.domain.as_ref().is_none_or(|own| it.domain() == own));
+    let client = Client {
+        protocol: "admin",
+        address: connection.address(),
+        ..Client::default()
     };
+    let mut action = Action::begin(
+        (about, &guard.audit),
+        request.uri().path(),
+        account.clone(),
+        client,
+        holder.clone(),
+    );
     let began = Instant::now();
-    let allowed = is_unrevoked.and_then(|()| guard.check_role(&holder, action.account.as_ref()));
-    let response = match allowed.and_then(|()| guard.check_parameters(&request)) {
-        Ok(()) => {
-            request.extensions_mut().insert(holder);
-            let sender = Sender {
-                admin: guard.admin.clone(),
-                connection,
-                token,
-                role: about.role,
-            };
-            let work = async {
-                match about.method {
-                    Method::GET => Ok(next.run(request).await),
-                    _ => sender.run(request, about.max_body_bytes, next).await,
-                }
-            };
-            (NOTED_ACCOUNTS.scope(action.noted.clone(), work).await).into_response()
+    let work = async {
+        is_unrevoked?;
+        let domain_check = (holder.domain.as_ref())
+            .map(|it| DomainCheck::begin(&guard.admin, about, it, &parts, &mut request))
+            .transpose()?;
+        guard.check_role(&holder, account.as_ref())?;
+        guard.check_parameters(&request)?;
+        request.extensions_mut().insert(holder.clone());
+        // The body is read first, since a client can choose it as late as it likes.
+        let (request, body) = match about.method {
+            Method::GET => (request, Bytes::new()),
+            _ => read_body(request, about.max_body_bytes).await?,
+        };
+        guard.audit.note_request(&body);
+        if let Some(check) = domain_check {
+            check.finish(&body).await?;
         }
-        Err(error) => error.into_response(),
+        let sender = Sender {
+            admin: guard.admin.clone(),
+            connection,
+            token,
+            role: about.role,
+        };
+        match about.method {
+            Method::GET => Ok(next.run(request).await),
+            _ => sender.run(request, next).await,
+        }
     };
-    if let Some(Subject(account)) = response.extensions().get() {
-        action.account = Some(account.clone());
-    }
-    action.transfer_call = response.extensions().get().copied();
-    action.status = Some(response.status());
+    let response = action.taking_notes(work).await.into_response();
+    action.note_response(&response);
     timings::note(Operation::Admin, action.outcome(), began.elapsed());
     // A refusal can come before the handler has found out whose name the address is.
     if about.method != Method::GET
         && action.outcome() == Outcome::Refused
-        && let (None, Some(name)) = (action.noted.account.get(), &action.account)
+        && let Some(name) = action.unresolved_name()
     {
         let lookup = timeout(NAME_LOOKUP_TIMEOUT, guard.admin.first_address(name));
-        _ = NOTED_ACCOUNTS.scope(action.noted.clone(), lookup).await;
+        _ = action.taking_notes(lookup).await;
     }
     Ok(response)
 }
@@ -154,8 +130,8 @@ impl Guard {
         Self {
             admin,
             parameters: about.parameters().keys().cloned().collect(),
+            audit: Audit::new(&about),
             about,
-            recorded: Mutex::default(),
         }
     }
 
@@ -191,71 +167,5 @@ impl Guard {
         Err(ApiError::BadRequest(format!(
             "unknown parameter {name:?}; this route takes {known}"
         )))
-    }
-
-    fn is_repeat(&self, token: &str, path: &str, call: TransferCall) -> bool {
-        let (mut recorded, key) = (self.recorded.lock(), (token.into(), path.into(), call));
-        let is_fresh = |time: &Instant| time.elapsed() < TRANSFER_EVENT_INTERVAL;
-        let is_repeat = recorded.get(&key).is_some_and(is_fresh);
-        if !is_repeat {
-            recorded.retain(|_, it| is_fresh(it));
-            recorded.insert(key, Instant::now());
-        }
-        is_repeat
-    }
-}
-
-/// It is recorded as it is dropped, so also if the client leaves before the answer.
-struct Action<'a> {
-    guard: &'a Guard,
-    account: Option<Address>,
-    path: String,
-    client: Client,
-    token: String,
-    status: Option<StatusCode>,
-    transfer_call: Option<TransferCall>,
-    noted: Arc<NotedAccounts>,
-}
-
-impl Action<'_> {
-    fn outcome(&self) -> Outcome {
-        match self.status {
-            Some(status) if status.is_success() => Outcome::Ok,
-            Some(status) if status.is_client_error() => Outcome::Refused,
-            _ if self.guard.about.method == Method::GET => Outcome::TryAgain,
-            _ => Outcome::InDoubt,
-        }
-    }
-}
-
-impl Drop for Action<'_> {
-    fn drop(&mut self) {
-        let about = &self.guard.about;
-        let is_repeat = |call| self.guard.is_repeat(&self.token, &self.path, call);
-        if about.method == Method::GET || self.transfer_call.is_some_and(is_repeat) {
-            return;
-        }
-        if let Some((first_address, name)) = self.noted.account.get() {
-            self.account = Some(first_address.clone());
-            self.client.account_name = (name != first_address).then(|| name.as_str().into());
-        }
-        let record = |account: Option<&Address>| {
-            candor_events::record(Event {
-                id: EventId::draw(),
-                account: account.map(Address::as_str),
-                client: &self.client,
-                outcome: self.outcome(),
-                reason: None,
-                kind: Kind::Admin {
-                    action: about.summary,
-                    method: about.method.as_str(),
-                    path: &self.path,
-                    status: self.status.map(|it| it.as_u16()),
-                    token: &self.token,
-                },
-            })
-        };
-        record(self.account.as_ref());
-        self.noted.further.lock().iter().map(Some).for_each(record);
     }
 }

@@ -1,9 +1,11 @@
 //! The table of routes. Each is served, guarded and described from its one entry, so none can lack a
-//! role, and the OpenAPI file cannot lack a route.
+//! role or a scope, and the OpenAPI file cannot lack a route.
 
+mod audit;
 mod guard;
 mod openapi;
 mod schema;
+mod scope;
 mod sender;
 mod signature;
 mod table;
@@ -19,7 +21,9 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 
 use crate::Admin;
-pub(crate) use guard::{Holder, Subject, TransferCall, note_account, note_further_account};
+pub(crate) use audit::{Subject, TransferCall, note_account, note_detail, note_further_account};
+pub(crate) use guard::Holder;
+use scope::Scope;
 pub(crate) use signature::Encoded;
 use signature::Signature;
 
@@ -51,8 +55,11 @@ struct About {
     method: Method,
     path: &'static str,
     role: Role,
+    scope: Scope,
     summary: &'static str,
     max_body_bytes: usize,
+    recorded_texts: &'static [&'static str],
+    records_looks: bool,
     /// These are JSON schemas.
     query: Option<fn() -> Value>,
     body: Option<fn() -> Value>,
@@ -60,9 +67,10 @@ struct About {
 }
 
 /// `line` is a method and a path. The parameters and the answer are read off the handler's type.
-pub(crate) fn route<H, T: 'static>(
+fn route<H, T: 'static>(
     line: &'static str,
     role: Role,
+    scope: Scope,
     handler: H,
     summary: &'static str,
 ) -> Route
@@ -78,8 +86,11 @@ where
             method,
             path,
             role,
+            scope,
             summary,
             max_body_bytes: MAX_BODY_BYTES,
+            recorded_texts: &[],
+            records_looks: false,
             query,
             body: None,
             answer,
@@ -93,6 +104,18 @@ impl Route {
     /// The type that the handler gives to `parse_body`.
     pub fn takes<B: DeserializeOwned>(mut self) -> Self {
         self.about.body = Some(schema::of::<B>);
+        self
+    }
+
+    /// The texts of its body that its events have. They have its numbers and switches anyway.
+    pub fn records(mut self, fields: &'static [&'static str]) -> Self {
+        self.about.recorded_texts = fields;
+        self
+    }
+
+    /// For a GET that shows private matters. A token's looks at one path leave one event a minute.
+    pub fn records_looks(mut self) -> Self {
+        self.about.records_looks = true;
         self
     }
 

@@ -25,12 +25,12 @@ fn document() -> Value {
         "info": {
             "title": "Candor admin API",
             "version": env!("CARGO_PKG_VERSION"),
-            "description": "`x-role` is the least role that may call a route.",
+            "description": "`x-role` is the least role that may call a route. A token for one domain may call none whose `x-scope` is `cluster`.",
         },
         "components": {
             "securitySchemes": { "token": { "type": "http", "scheme": "bearer" } },
             "responses": { "Failure": {
-                "description": "400 a bad request, 401 no valid token, 403 beyond its role, \
+                "description": "400 a bad request, 401 no valid token, 403 beyond its role or domain, \
                                 404 no such thing, 409 not possible as things stand, 503 try again",
                 "content": content(error),
             } },
@@ -68,6 +68,7 @@ fn operation(about: &About) -> Value {
         "operationId": format!("{}_{}", about.method, Vec::from_iter(words).join("_")).to_lowercase(),
         "summary": about.summary,
         "x-role": about.role.name(),
+        "x-scope": about.scope.name(),
         "security": if about.role == Role::Anyone { json!([]) } else { json!([{ "token": [] }]) },
         "parameters": parameters,
         "responses": {

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::{Body, to_bytes};
+use axum::body::{Body, Bytes, to_bytes};
 use axum::extract::Request;
 use axum::middleware::Next;
 use axum::response::Response;
@@ -27,25 +27,26 @@ pub(super) struct Sender {
     pub role: Role,
 }
 
+/// The request still has its body afterwards.
+pub(super) async fn read_body(
+    request: Request,
+    max_bytes: usize,
+) -> Result<(Request, Bytes), ApiError> {
+    let (head, body) = request.into_parts();
+    let body = (timeout(BODY_TIMEOUT, to_bytes(body, max_bytes)).await)
+        .map_err(|_| ApiError::SlowBody(BODY_TIMEOUT.as_secs()))?
+        .map_err(|_| ApiError::LongBody(max_bytes))?;
+    Ok((Request::from_parts(head, Body::from(body.clone())), body))
+}
+
 impl Sender {
-    /// The body is read first, since a client can choose it as late as it likes.
-    pub async fn run(
-        self,
-        request: Request,
-        max_body_bytes: usize,
-        next: Next,
-    ) -> Result<Response, ApiError> {
-        let (head, body) = request.into_parts();
-        let body = (timeout(BODY_TIMEOUT, to_bytes(body, max_body_bytes)).await)
-            .map_err(|_| ApiError::SlowBody(BODY_TIMEOUT.as_secs()))?
-            .map_err(|_| ApiError::LongBody(max_body_bytes))?;
+    pub async fn run(self, request: Request, next: Next) -> Result<Response, ApiError> {
         self.check(Effect::MayUndoLaterWork).await?;
-        let request = Request::from_parts(head, Body::from(body));
         Ok(on_behalf_of(Arc::new(self), next.run(request)).await)
     }
 
     async fn check(&self, effect: Effect) -> Result<(), ApiError> {
-        let awake = self.admin.host().surely_awake();
+        let awake = self.admin.host().copies().surely_awake();
         if !self.connection.is_there(effect, awake).await {
             return Err(ApiError::SenderSilent);
         }

@@ -1,21 +1,20 @@
 //! The body of `GET /v1/status`.
 
-mod moves;
-mod survey;
+mod sites;
 #[cfg(test)]
 pub(crate) mod tests;
 
-use std::fmt;
-
 use candor_disk::{DatabaseId, ReadPath};
-use candor_replica::{NodeId, RepairCounts, SpaceReport};
-use candor_store::Epoch;
+use candor_host::Suspect;
+use candor_replica::{NodeId, SpaceReport};
 use serde::{Deserialize, Serialize};
 
 use super::health::SuspicionStatus;
 
-pub use moves::MoveStatus;
-pub use survey::Survey;
+pub use candor_operations::survey::{
+    CopyState, CopySummary, DatabaseState, DatabaseStatus, MoveStatus, Survey,
+};
+pub use sites::{EtcdMembers, SiteStatus, judge_sites};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ClusterStatus {
@@ -28,6 +27,9 @@ pub struct ClusterStatus {
     /// What needs an operator although the coordinator works.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub coordinator_warnings: Vec<String>,
+    /// Empty unless the nodes have sites.
+    #[serde(default)]
+    pub sites: Vec<SiteStatus>,
     pub nodes: Vec<NodeStatus>,
     pub databases: Vec<DatabaseStatus>,
     /// The node that answers cannot tell whether databases have been added.
@@ -35,6 +37,8 @@ pub struct ClusterStatus {
     pub may_lack_databases: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub archive: Option<super::archive::ArchiveStatus>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cold: Option<super::cold::ColdStatus>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -47,6 +51,7 @@ pub struct NodeStatus {
     /// The cluster's format level, if it is up and has heard of that.
     pub level: Option<u64>,
     pub rack: String,
+    pub site: Option<String>,
     /// Empty if it is down, or its data folder is its only disk.
     #[serde(default)]
     pub disks: Vec<candor_host::DiskReport>,
@@ -73,86 +78,6 @@ pub struct NodeStatus {
     pub no_vote: Option<String>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
-pub struct DatabaseStatus {
-    pub id: DatabaseId,
-    pub epoch: Epoch,
-    /// Set only while the database is online.
-    pub active: Option<NodeId>,
-    /// Where it is active when all is well.
-    pub preferred: Option<NodeId>,
-    pub state: DatabaseState,
-    pub waiting_for: Vec<NodeId>,
-    /// Why it waits.
-    pub reason: Option<String>,
-    /// Why it may tell senders to try again although it is online.
-    pub short_of_room: Option<String>,
-    /// In order of preference for being active.
-    pub copies: Vec<CopySummary>,
-    /// The new copy joins `copies` only when the move has finished.
-    #[serde(rename = "move", default, skip_serializing_if = "Option::is_none")]
-    pub moving: Option<MoveStatus>,
-    /// As the active counts them. `GET /v1/quarantine` names them.
-    pub quarantined_mailboxes: u64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum DatabaseState {
-    Online,
-    Activating,
-    Waiting,
-}
-
-/// Figures that nobody knows, such as those of a dead node, are zero.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct CopySummary {
-    pub node: NodeId,
-    /// Which of the node's disks holds it, from 1. Known only while the node is up.
-    pub disk: Option<candor_host::DiskNumber>,
-    pub state: CopyState,
-    pub lag_bytes: u64,
-    pub lag_ms: u64,
-    #[serde(flatten)]
-    pub counts: RepairCounts,
-    pub pages_pending: u64,
-    /// Pending pages that no source that is up can supply.
-    pub pages_unrepairable: u64,
-    /// Pages that were repaired or seeded, or still have to be, and have not been read back yet.
-    pub pages_unconfirmed: u64,
-    /// Pages whose repair the disk keeps losing. They count as pending.
-    pub pages_rejected: u64,
-    /// Log that is kept beyond the ring.
-    pub kept_log_bytes: u64,
-    /// Why not all the log that should be kept can be.
-    pub kept_log_alarm: Option<String>,
-    pub pages: u32,
-    /// The scrubber's place among those pages.
-    pub scrubbed_to: u32,
-    /// The same for a verification, if one is reading.
-    pub verified_to: Option<u32>,
-    /// Recent writes are being read back, because a bad page was found on this disk.
-    pub sweeping: bool,
-    /// The disk has been caught again and again, so this copy avoids being active.
-    pub disk_lies: bool,
-    /// Why the copy is down although its node is up.
-    pub problem: Option<String>,
-    /// It holds changes that the database does not, and waits to be set aside.
-    pub diverged: bool,
-    /// The paths of earlier files of this copy, which hold changes that the database gave up.
-    pub set_aside: Vec<String>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum CopyState {
-    Healthy,
-    CatchingUp,
-    Seeding,
-    Repairing,
-    Down,
-}
-
 #[derive(Debug, thiserror::Error)]
 #[error(
     "node {0} may not know every database, since it lacks news from the coordinator and the other \
@@ -167,6 +92,12 @@ impl ClusterStatus {
             true => Err(MayLackDatabases(self.answered_by)),
             false => Ok(self.databases.iter().map(|it| it.id).collect()),
         }
+    }
+
+    pub fn nodes_of_gone_sites(&self) -> impl Iterator<Item = NodeId> {
+        let is_gone = |name: &String| (self.sites.iter()).any(|it| it.gone && it.name == *name);
+        let nodes = self.nodes.iter();
+        nodes.filter_map(move |it| it.site.as_ref().is_some_and(is_gone).then_some(it.id))
     }
 
     /// The nodes that may have a page of the database, and cannot be asked for it.
@@ -185,21 +116,30 @@ impl ClusterStatus {
     }
 }
 
-impl DatabaseStatus {
-    pub fn is_healthy(&self) -> bool {
-        let is_healthy = |copy: &CopySummary| copy.state == CopyState::Healthy;
-        self.state == DatabaseState::Online && self.copies.iter().all(is_healthy)
-    }
-}
-
-impl fmt::Display for DatabaseState {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.serialize(f)
-    }
-}
-
-impl fmt::Display for CopyState {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.serialize(f)
+impl NodeStatus {
+    pub fn of(survey: &Survey, id: NodeId, suspect: Option<Suspect>) -> NodeStatus {
+        let up = survey.report(id).is_some();
+        let disk = survey.report(id).and_then(|report| report.space);
+        let read_path = survey.report(id).map(|report| report.read_path);
+        NodeStatus {
+            id,
+            up,
+            version: survey.report(id).map(|it| it.build.version.clone()),
+            build_level: survey.report(id).map(|it| it.build.level),
+            level: survey.report(id).map(|it| it.level).filter(|&it| it > 0),
+            rack: String::new(),
+            site: None,
+            disks: survey
+                .report(id)
+                .map_or_else(Vec::new, |it| it.disks.clone()),
+            draining: false,
+            old_copies: Vec::new(),
+            silent_old_copies: Vec::new(),
+            set_aside: Vec::new(),
+            read_path,
+            disk,
+            no_vote: survey.report(id).and_then(|it| it.no_vote.clone()),
+            suspected: suspect.map(Into::into),
+        }
     }
 }

@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use candor_host::{CopyReport, NodeReport};
 use candor_replica::{CopyStatus, PassiveStatus, RoleName, WaitReason, Waiting};
-use candor_store::Position;
+use candor_store::{Epoch, Position};
 use serde_json::json;
 
 use super::CopyState::{CatchingUp, Down, Healthy, Repairing, Seeding};

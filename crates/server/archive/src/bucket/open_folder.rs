@@ -8,7 +8,7 @@ use std::io::{self, Read, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
-use rustix::fs::{AtFlags, Mode, OFlags, mkdirat, openat, renameat, statat, unlinkat};
+use rustix::fs::{AtFlags, Dir, Mode, OFlags, mkdirat, openat, renameat, statat, unlinkat};
 use rustix::io::Errno;
 
 /// The umask narrows both.
@@ -34,6 +34,13 @@ impl OpenFolder {
 
     pub fn has(&self, name: &str) -> bool {
         statat(&self.descriptor, name, AtFlags::empty()).is_ok()
+    }
+
+    /// The names in that folder, as far as they can be read.
+    pub fn list(&self, name: &str) -> Vec<String> {
+        let listing = open_in(&self.descriptor, name, OFlags::RDONLY).and_then(Dir::new);
+        let entries = listing.into_iter().flatten().map_while(Result::ok);
+        (entries.map(|it| it.file_name().to_string_lossy().into_owned())).collect()
     }
 
     pub fn read(&self, name: &str) -> io::Result<Vec<u8>> {

@@ -83,7 +83,7 @@ impl Bucket {
     }
 
     /// Without a length, to the end. The object may turn out to have fewer bytes.
-    pub(crate) async fn get_part(&self, name: &str, at: u64, length: Option<u64>) -> Result<Bytes> {
+    pub async fn get_part(&self, name: &str, at: u64, length: Option<u64>) -> Result<Bytes> {
         self.while_there(is_missing, || self.read(Download::new(name, at, length)))
             .await
     }

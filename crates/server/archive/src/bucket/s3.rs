@@ -15,7 +15,11 @@ const SILENCE_TIMEOUT: &str = "30s";
 const WHOLE_REQUEST_TIMEOUT: &str = "1d";
 
 /// The second is for large uploads.
-pub(super) fn clients(bucket: &str, max_retries: usize) -> object_store::Result<[AmazonS3; 2]> {
+pub(super) fn clients(
+    bucket: &str,
+    max_retries: usize,
+    variable_prefix: Option<&str>,
+) -> object_store::Result<[AmazonS3; 2]> {
     // It fails only if there is one already.
     _ = Arc::unwrap_or_clone(candor_tls::provider()).install_default();
     let retry = RetryConfig {
@@ -24,10 +28,10 @@ pub(super) fn clients(bucket: &str, max_retries: usize) -> object_store::Result<
         ..RetryConfig::default()
     };
     // Whether the endpoint is https is the operator's choice: all that is sent is encrypted.
-    let mut s3 = AmazonS3Builder::from_env().with_allow_http(true);
-    if let Some(file) = CredentialsFile::from_env() {
-        s3 = s3.with_credentials(Arc::new(file));
-    }
+    let s3 = variable_prefix.and_then(from_own_variables);
+    let s3 = s3
+        .unwrap_or_else(from_usual_variables)
+        .with_allow_http(true);
     // A bucket with Object Lock takes no object without a checksum.
     let s3 = s3.with_checksum_algorithm(Checksum::SHA256);
     let s3 = s3.with_bucket_name(bucket).with_retry(retry);
@@ -40,4 +44,23 @@ pub(super) fn clients(bucket: &str, max_retries: usize) -> object_store::Result<
         SILENCE_TIMEOUT,
     );
     Ok([usual.build()?, s3.build()?])
+}
+
+fn from_usual_variables() -> AmazonS3Builder {
+    match CredentialsFile::from_env() {
+        Some(file) => AmazonS3Builder::from_env().with_credentials(Arc::new(file)),
+        None => AmazonS3Builder::from_env(),
+    }
+}
+
+/// None are mixed with the usual ones, or one system could be sent the other's credentials.
+fn from_own_variables(prefix: &str) -> Option<AmazonS3Builder> {
+    let own = std::env::vars_os().filter_map(|(name, value)| {
+        let name = name.to_str()?.strip_prefix(prefix)?.to_ascii_lowercase();
+        let key = name.parse().ok().filter(|_| name.starts_with("aws_"))?;
+        Some((key, value.into_string().ok()?))
+    });
+    own.fold(None, |s3: Option<AmazonS3Builder>, (key, value)| {
+        Some(s3.unwrap_or_default().with_config(key, value))
+    })
 }

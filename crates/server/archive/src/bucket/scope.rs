@@ -30,6 +30,12 @@ impl Scope {
     pub(super) fn covers(&self, name: &str) -> bool {
         name.starts_with(&self.prefix) || self.landmarks.iter().any(|it| it == name)
     }
+
+    /// Blocks.
+    fn accepts(&self, folder: &OpenFolder) -> bool {
+        self.landmarks.iter().any(|it| folder.has(it))
+            && (self.check.upgrade()).is_none_or(|it| it.has_last_uploads(folder))
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -47,6 +53,14 @@ impl Bucket {
         }
     }
 
+    /// Shows the folder to the scope's check, as a write would.
+    pub(crate) async fn look_at_folder(&self) {
+        if let Some((path, scope)) = self.folder.clone().zip(self.scope.clone()) {
+            let look = move || OpenFolder::open(&path).map(|it| scope.accepts(&it));
+            _ = tokio::task::spawn_blocking(look).await;
+        }
+    }
+
     pub(super) async fn write_file(
         &self,
         path: Arc<PathBuf>,
@@ -58,9 +72,7 @@ impl Bucket {
         let name = name.to_owned();
         let write = move || {
             let folder = OpenFolder::open(&path)?;
-            let check = scope.as_ref().and_then(|it| it.check.upgrade());
-            let is_bare = scope.is_some_and(|it| !it.landmarks.iter().any(|it| folder.has(it)));
-            if is_bare || (check.as_ref()).is_some_and(|it| !it.has_last_uploads(&folder)) {
+            if scope.as_ref().is_some_and(|it| !it.accepts(&folder)) {
                 return Err(io::Error::other(OTHER_FOLDER));
             }
             if mode == WriteMode::InPlaceIfPossible
@@ -70,7 +82,7 @@ impl Bucket {
             }
             let is_new = !folder.has(&name);
             folder.write(&name, &bytes)?;
-            if let Some(check) = check.filter(|_| is_new) {
+            if is_new && let Some(check) = scope.and_then(|it| it.check.upgrade()) {
                 check.note_new_object(&folder, &name);
             }
             Ok(())

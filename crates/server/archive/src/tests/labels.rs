@@ -309,6 +309,41 @@ async fn no_write_goes_to_an_older_copy_under_the_mount_point() {
     }
 }
 
+/// A new process of a node that has kept no note of its writes.
+async fn started(volumes: &Volumes, ownership: Ownership) -> History {
+    let node = volumes.node(ownership);
+    node.recall(1, String::new(), None);
+    node.note_first_folder().await;
+    node
+}
+
+#[tokio::test]
+async fn nor_does_the_first_write_of_a_node() {
+    let volumes = Volumes::new();
+    let other = volumes.begun().await;
+    save_marks(&other).await.unwrap();
+    volumes.run("cp -a old under && cp -a old unchanged");
+    let node = started(&volumes, other.ownership()).await;
+    volumes.mount("under");
+    assert!(put(&node, "first").await.is_err());
+    assert!(save_marks(&node).await.is_err());
+    volumes.run("diff -r under unchanged");
+    volumes.mount("old");
+    put(&node, "first").await.unwrap();
+}
+
+#[tokio::test]
+async fn a_node_that_started_on_an_older_copy_takes_the_folder_with_later_marks() {
+    let volumes = Volumes::new();
+    let other = volumes.begun().await;
+    volumes.run("cp -a old under");
+    save_marks(&other).await.unwrap();
+    volumes.mount("under");
+    let node = started(&volumes, other.ownership()).await;
+    volumes.mount("old");
+    put(&node, "first").await.unwrap();
+}
+
 #[tokio::test]
 async fn writes_go_on_after_a_deletion_of_the_last_object_a_move_and_a_resume() {
     let volumes = Volumes::new();

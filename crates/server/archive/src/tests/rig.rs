@@ -265,6 +265,10 @@ impl LiveCopy for Arc<Lone> {
         *self.recorded_end.lock()
     }
 
+    async fn marks_elsewhere(&self) -> Vec<(u32, crate::Saved)> {
+        Vec::new()
+    }
+
     async fn foreign_log(&self) -> Option<ForeignLog> {
         *self.foreign_log.lock()
     }

@@ -289,6 +289,7 @@ impl<C: LiveCopy> Archiver<C> {
 
     async fn session(&self, timeline: &Timeline) -> Result<Infallible> {
         self.watched(self.join(timeline)).await?;
+        self.watched(self.check_marks_of_others()).await?;
         let archive = (self.history.ownership().label())
             .ok_or(ArchiveError::NotUploading)?
             .id;

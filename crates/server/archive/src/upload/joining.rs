@@ -18,6 +18,23 @@ impl<C: LiveCopy> Archiver<C> {
         self.check_recorded_end().await
     }
 
+    /// A node that has started on an older copy may have nothing of its own by which to tell.
+    /// One other node's last marks are enough, since the third may have started on such a copy.
+    pub(super) async fn check_marks_of_others(&self) -> Result<()> {
+        let archive = self.history.ownership().label().map(|it| it.id);
+        let mut others = self.copy.marks_elsewhere().await;
+        others.retain(|it| Some(it.1.archive) == archive);
+        for &(node, saved) in &others {
+            if self.history.has_marks_of(node, saved).await? {
+                return Ok(());
+            }
+        }
+        match others.is_empty() {
+            true => Ok(()),
+            false => Err(self.history.mismatch(Mismatch::OlderCopy)),
+        }
+    }
+
     /// Fails if the archive ends before the point that the cluster has recorded, or differs there.
     /// One whose own marks go that far is no older copy. It has lost objects, which are replaced.
     pub async fn check_recorded_end(&self) -> Result<()> {

@@ -29,7 +29,7 @@ pub use archiver::Archiver;
 pub use foreign::ForeignLog;
 pub use upkeep::Verification;
 
-use crate::{Timings, UnixMs};
+use crate::{Saved, Timings, UnixMs};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Settings {
@@ -72,6 +72,9 @@ pub trait LiveCopy: Send + Sync + 'static {
 
     /// How far the cluster has recorded this archive's log to reach, and in which timeline.
     fn recorded_end(&self) -> impl Future<Output = Option<(Epoch, LogPoint)>> + Send;
+
+    /// The [`crate::History::last_saved`] of each other copy's node that answers.
+    fn marks_elsewhere(&self) -> impl Future<Output = Vec<(u32, Saved)>> + Send;
 
     /// The last that any copy of the database has recorded.
     fn foreign_log(&self) -> impl Future<Output = Option<ForeignLog>> + Send;

@@ -40,6 +40,10 @@ pub trait Peers: Send + Sync + 'static {
     fn me(&self) -> u32;
     /// With this one.
     fn reachable(&self) -> Vec<u32>;
+    /// Whether both are known to have a site, and not the same.
+    fn are_apart(&self, _: u32, _: u32) -> bool {
+        false
+    }
     /// Takes `message` to [`Keepers::respond`] on that node. It need not be kept secret or whole.
     fn ask(&self, node: u32, message: Vec<u8>) -> BoxFuture<'_, Option<Vec<u8>>>;
 }
@@ -133,6 +137,21 @@ impl Keepers {
             sleep(pause).await;
             pause *= 2;
         }
+    }
+
+    /// Whether the first keeper to know a password for that hash knows this one. It changes nothing, and
+    /// takes the same time for every guess.
+    pub async fn recall(&self, guess: Guess) -> bool {
+        let claims = false;
+        let ask = |keeper| self.ask(keeper, Message::Check { guess, claims });
+        let keepers = self.keepers_of(guess.subject).into_iter();
+        let mut asked: FuturesUnordered<_> = keepers.map(ask).collect();
+        while let Some(finding) = asked.next().await {
+            if let Some(finding) = finding.filter(|it| it.is_right || it.knows_another) {
+                return finding.is_right;
+            }
+        }
+        false
     }
 
     /// Ends the claim on `guess`, in the background. `right` is what its hashing has proved.
@@ -245,9 +264,13 @@ impl Keepers {
     }
 
     /// By rendezvous hashing, so a node that comes or goes displaces one keeper of a hash at most.
+    /// The second is in another site if it can be, so the same holds for a whole site.
     fn keepers_of(&self, Subject(subject): Subject) -> Vec<u32> {
         let mut nodes = self.peers.reachable();
         nodes.sort_by_cached_key(|&node| mix(subject ^ mix(node.into())));
+        if let Some(apart) = (nodes.iter()).position(|&it| self.peers.are_apart(nodes[0], it)) {
+            nodes.swap(1, apart);
+        }
         nodes.truncate(KEEPERS_PER_HASH);
         nodes
     }

@@ -3,6 +3,7 @@ use parking_lot::Mutex;
 use super::*;
 
 const NODES: u32 = 12;
+const SITES: u32 = 3;
 const UNKNOWN: Advice = Advice::Hash {
     knows_another: false,
 };
@@ -27,6 +28,10 @@ impl Peers for (u32, Cluster) {
 
     fn reachable(&self) -> Vec<u32> {
         self.1.0.lock().nodes.keys().copied().collect()
+    }
+
+    fn are_apart(&self, one: u32, other: u32) -> bool {
+        one % SITES != other % SITES
     }
 
     fn ask(&self, node: u32, message: Vec<u8>) -> BoxFuture<'_, Option<Vec<u8>>> {
@@ -126,6 +131,44 @@ async fn keepers_may_restart_die_or_fall_silent_one_at_a_time() {
     for keeper in [first, second] {
         cluster.0.lock().nodes.remove(&keeper);
         costs_nothing().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_site_that_is_lost_or_comes_back_empty_takes_no_password_along() {
+    for comes_back in [false, true] {
+        let cluster = Cluster::new();
+        let node = cluster.node(0);
+        let guesses = Vec::from_iter((0..100).map(|user| node.guess(&user.to_string(), b"right")));
+        node.remember(guesses.clone()).await;
+        for lost in (1..NODES).step_by(SITES as usize) {
+            cluster.0.lock().nodes.remove(&lost);
+            if comes_back {
+                cluster.start(lost, 7);
+            }
+        }
+        for guess in guesses {
+            assert_eq!(node.consult(guess).await, Advice::Right);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_right_password_is_recalled_no_sooner_than_a_wrong_one() {
+    let cluster = Cluster::new();
+    let [first, second, other] = cluster.remember().await;
+    let recall = async |password| {
+        let began = Instant::now();
+        let is_right = cluster.node(other).recall(cluster.guess(password)).await;
+        (is_right, began.elapsed())
+    };
+    // This exchanges the keys of the seals.
+    recall("first").await;
+    for silent in [first, second] {
+        cluster.0.lock().silent = Some(silent);
+        let round_trip = Duration::from_millis(1);
+        assert_eq!(recall("right").await, (true, round_trip));
+        assert_eq!(recall("wrong").await, (false, round_trip));
     }
 }
 

@@ -51,7 +51,18 @@ pub struct Batch {
     pub swaps: Vec<Swap>,
     /// Sorted.
     pub gets: Vec<String>,
-    pub wants_progress: bool,
+    pub status: AskStatus,
+}
+
+/// When to ask the member for its status, which has the length of its raft log.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum AskStatus {
+    #[default]
+    Never,
+    /// In the transaction's own round trip. The status may then be older than its answer.
+    Beside,
+    /// Once the transaction is answered, and of a member that has reached its revision.
+    After,
 }
 
 /// What each of a transaction's gets found.
@@ -61,8 +72,10 @@ pub type Values = Vec<Option<Bytes>>;
 #[derive(Clone, Copy)]
 pub struct Progress {
     pub revision: u64,
-    /// Read afterwards, from a member that has reached that revision. Some releases tell only root.
+    /// Some releases tell only root.
     pub raft_index: Option<u64>,
+    /// A revision that the raft log had reached by that index. It is no higher than `revision`.
+    pub revision_at_index: u64,
     /// Rises with each election, and so with each outage of the whole of etcd.
     pub raft_term: u64,
 }

@@ -77,7 +77,7 @@ impl Safeguards {
 
     /// Before a forcing. Nobody knows the commit of an open order, so it counts as undone. `last_epoch`
     /// is the last in which the database can have applied one.
-    pub fn give_up_open_orders(&mut self, last_epoch: Epoch) {
+    pub(super) fn give_up_open_orders(&mut self, last_epoch: Epoch) {
         let mut undone = Self::default();
         for order in self.begun.iter_mut().filter(|it| it.is_open()) {
             order.outcome = OrderOutcome::Noted;

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout_at};
 
-use super::backend::{Backend, ConnectionCount, Swap, Transaction, Values};
+use super::backend::{AskStatus, Backend, ConnectionCount, Swap, Transaction, Values};
 use super::health::{Access, Health};
 use super::queue::{Priority, Queue};
 use super::records::{Commits, Keys, Record};
@@ -201,7 +201,7 @@ impl Coordinator {
             // The notes must be those of the present copies. Reading them later only raises them.
             if transaction.gets != gets(&assignment.copies) {
                 (transaction.swap, transaction.gets) = (None, gets(&assignment.copies));
-                values = self.transact(&transaction, deadline).await?;
+                values = self.transact_as(priority, &transaction, deadline).await?;
             }
             let mut noted_commit = NotedCommit::default();
             for (key, note) in transaction.gets.iter().zip(&values).skip(1) {
@@ -257,7 +257,8 @@ impl Coordinator {
                 }),
                 gets: vec![key.clone()],
             };
-            (stored, is_read) = (self.transact(&transaction, deadline).await?.remove(0), true);
+            let values = self.transact_as(Priority::Note, &transaction, deadline);
+            (stored, is_read) = (values.await?.remove(0), true);
         }
     }
 
@@ -363,6 +364,15 @@ impl Coordinator {
         transaction: &Transaction,
         deadline: Instant,
     ) -> Result<Values, CoordinatorError> {
+        (self.transact_as(Priority::Ordinary, transaction, deadline)).await
+    }
+
+    async fn transact_as(
+        &self,
+        priority: Priority,
+        transaction: &Transaction,
+        deadline: Instant,
+    ) -> Result<Values, CoordinatorError> {
         let asked = Instant::now();
         if transaction.swap.is_some() && !is_still_wanted(Effect::MayUndoLaterWork).await {
             let why = "the request's sender has left, or its token is no longer known to be valid";
@@ -373,7 +383,7 @@ impl Coordinator {
         let call = self
             .0
             .queue
-            .transact(transaction, Priority::Ordinary, false);
+            .transact(transaction, priority, AskStatus::Never);
         Ok(self.call(access, deadline, call).await?.0)
     }
 

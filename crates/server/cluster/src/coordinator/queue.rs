@@ -2,18 +2,19 @@
 //!
 //! Each lane sends all that has gathered once its last batch is answered. So the slower the coordinator
 //! is, the larger the batches get, and the less each request costs it. Reads have lanes of their own,
-//! since a full coordinator still answers them. So do activations, which thus wait behind nothing else.
+//! since a full coordinator still answers them. So do activations and notes, for which mail waits.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::CoordinatorError;
-use super::backend::{Backend, Batch, Progress, Transaction, Values};
+use super::backend::{AskStatus, Backend, Batch, Progress, Transaction, Values};
 use super::client::CALL_TIMEOUT;
 
 /// Further callers wait for room, until their deadline.
@@ -31,6 +32,8 @@ const LAST_BACKOFF: Duration = Duration::from_secs(1);
 pub(super) enum Priority {
     /// Mail waits for it.
     Activation,
+    /// A reply may wait for it.
+    Note,
     Ordinary,
 }
 
@@ -38,7 +41,7 @@ type Outcome = Result<(Values, Option<Progress>), CoordinatorError>;
 
 struct Request {
     transaction: Transaction,
-    wants_progress: bool,
+    status: AskStatus,
     answer: oneshot::Sender<Outcome>,
 }
 
@@ -46,7 +49,9 @@ pub(super) struct Queue {
     backend: Arc<Backend>,
     connections: watch::Receiver<u64>,
     /// By priority, and by whether they write. Each has a task from its first use.
-    lanes: [[OnceLock<mpsc::Sender<Request>>; 2]; 2],
+    lanes: [[OnceLock<mpsc::Sender<Request>>; 2]; 3],
+    /// Of the maker. A lane must not end up among the tasks of its first user, whose priority may be low.
+    runtime: Option<Handle>,
 }
 
 impl Queue {
@@ -55,6 +60,7 @@ impl Queue {
             backend,
             connections,
             lanes: Default::default(),
+            runtime: Handle::try_current().ok(),
         }
     }
 
@@ -63,7 +69,7 @@ impl Queue {
         &self,
         transaction: &Transaction,
         priority: Priority,
-        wants_progress: bool,
+        status: AskStatus,
     ) -> Outcome {
         if let Backend::BuiltIn(client) = &*self.backend {
             return Ok((client.transact(transaction).await?, None));
@@ -71,7 +77,8 @@ impl Queue {
         let lane = &self.lanes[priority as usize][usize::from(transaction.swap.is_some())];
         let lane = lane.get_or_init(|| {
             let (sender, requests) = mpsc::channel(MAX_WAITING_A_LANE);
-            tokio::spawn(run_lane(
+            let runtime = self.runtime.clone().unwrap_or_else(Handle::current);
+            runtime.spawn(run_lane(
                 self.backend.clone(),
                 self.connections.clone(),
                 requests,
@@ -82,7 +89,7 @@ impl Queue {
         drop(
             lane.send(Request {
                 transaction,
-                wants_progress,
+                status,
                 answer,
             })
             .await,
@@ -152,7 +159,7 @@ fn take_batch(waiting: &mut Vec<Request>) -> (Batch, Vec<Request>) {
         }
         bytes += size;
         batch.swaps.extend(swap.clone());
-        batch.wants_progress |= request.wants_progress;
+        batch.status = batch.status.max(request.status);
         gets.extend(keys.iter().cloned());
         true
     }));
@@ -206,7 +213,7 @@ mod tests {
             (
                 Request {
                     transaction,
-                    wants_progress: false,
+                    status: AskStatus::Never,
                     answer,
                 },
                 answered,

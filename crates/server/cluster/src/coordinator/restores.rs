@@ -18,7 +18,7 @@ use candor_replica::NodeId;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::backend::{Backend, Progress, Swap, Transaction, Values};
+use super::backend::{AskStatus, Backend, Progress, Swap, Transaction, Values};
 use super::client::CALL_TIMEOUT;
 use super::health::Access;
 use super::queue::Priority;
@@ -70,8 +70,10 @@ pub(super) struct Sighting {
     stamp: Stamp,
     ended: EndedGenerations,
     asked_at: Instant,
+    round_trip: Duration,
     connections: u64,
-    raft_term: u64,
+    /// `None` if it was an earlier process that saw this.
+    raft_term: Option<u64>,
 }
 
 /// A time during which the coordinator has neither forgotten anything nor been down.
@@ -117,22 +119,29 @@ impl Found {
         self.progress?.raft_index
     }
 
-    /// `before` must be from before the transaction was sent.
-    fn shows_restore(&self, before: Option<Sighting>) -> bool {
+    fn has_short_log(&self) -> bool {
         let Some(now) = self.progress else {
             return false;
         };
-        let is_log_shorter = |least| now.raft_index.is_some_and(|it| it < least);
         // Each revision takes an entry of the raft log.
-        let Some(stored) = self.generation else {
-            return is_log_shorter(now.revision);
+        let least = self.generation.map_or(now.revision_at_index, |stored| {
+            let since = (stored.revision).map_or(0, |it| now.revision_at_index.saturating_sub(it));
+            stored.raft_index.saturating_add(since)
+        });
+        now.raft_index.is_some_and(|it| it < least)
+    }
+
+    /// `before` must be from before the transaction was sent.
+    fn is_behind(&self, before: Sighting) -> bool {
+        let (Some(now), Some(stored)) = (self.progress, self.generation) else {
+            return false;
         };
-        let since = (stored.revision).map_or(0, |it| now.revision.saturating_sub(it));
-        let is_behind = |it: Sighting| match it.nonce == Some(stored.nonce) {
-            true => now.revision < it.revision || self.stamp.is_some_and(|now| now < it.stamp),
-            false => it.ended.contains(&Some(stored.nonce)),
-        };
-        is_log_shorter(stored.raft_index.saturating_add(since)) || before.is_some_and(is_behind)
+        match before.nonce == Some(stored.nonce) {
+            true => {
+                now.revision < before.revision || self.stamp.is_some_and(|it| it < before.stamp)
+            }
+            false => before.ended.contains(&Some(stored.nonce)),
+        }
     }
 }
 
@@ -148,6 +157,10 @@ impl Coordinator {
             found = self.look(deadline).await?;
         }
         Ok(())
+    }
+
+    pub fn is_built_in(&self) -> bool {
+        matches!(self.backend(), Backend::BuiltIn(_))
     }
 
     /// `None` with the built-in coordinator.
@@ -179,8 +192,9 @@ impl Coordinator {
                 stamp: seen.stamp.map(|it| it.1).unwrap_or_default(),
                 ended: seen.ended,
                 asked_at: Instant::now(),
+                round_trip: Duration::ZERO,
                 connections: 0,
-                raft_term: 0,
+                raft_term: None,
             });
         }
     }
@@ -199,6 +213,7 @@ impl Coordinator {
             .ok_or_else(|| CoordinatorError::unavailable("it has just been wiped"))
     }
 
+    /// By this process.
     pub fn last_seen_run(&self) -> Option<UnbrokenRun> {
         let Sighting {
             nonce, raft_term, ..
@@ -207,7 +222,7 @@ impl Coordinator {
             Backend::Etcd(_) => nonce?,
             _ => 0,
         };
-        Some(UnbrokenRun { nonce, raft_term })
+        raft_term.map(|raft_term| UnbrokenRun { nonce, raft_term })
     }
 
     /// Whether this node has ever found it wiped or restored, also before a restart.
@@ -222,8 +237,9 @@ impl Coordinator {
         let connections = *self.connections_made().borrow();
         sighting.is_some_and(|it| {
             let is_unbroken = it.connections == connections && self.is_reachable();
+            // It must last until the next look is answered, however far away etcd is.
             let lifetime = if is_unbroken {
-                self.idle_interval(RECENT_FOR)
+                self.idle_interval(RECENT_FOR) + 2 * it.round_trip
             } else {
                 RECENT_FOR
             };
@@ -323,9 +339,10 @@ impl Coordinator {
         let stamp_key = self.stamping_node().get().map(|&it| self.stamp_key(it));
         transaction.gets.extend(stamp_key.clone());
         transaction.gets.push(key.clone());
+        let mut status = AskStatus::Beside;
         loop {
             let (before, asked_at) = (*self.sighting().lock(), Instant::now());
-            let call = self.queue().transact(&transaction, priority, true);
+            let call = self.queue().transact(&transaction, priority, status);
             let access = Access::of(&transaction);
             let (mut values, progress) = self.call(access, deadline, call).await?;
             let bytes = values.pop().flatten();
@@ -340,11 +357,17 @@ impl Coordinator {
                 progress,
                 stamp: stamp.transpose()?,
             };
-            if !found.shows_restore(before) {
+            let is_behind = before.is_some_and(|it| found.is_behind(it));
+            if !is_behind && !found.has_short_log() {
                 self.note_sighting(&found, before, asked_at);
                 return Ok((values, found));
             }
-            self.begin_generation(found, deadline).await?;
+            // An early status hides no restore, since a raft log only grows. But it may predate the key.
+            // Any other sign is believed at once: by a second look, others' writes may have hidden it.
+            match is_behind || status == AskStatus::After {
+                true => self.begin_generation(found, deadline).await?,
+                false => status = AskStatus::After,
+            }
             transaction.swap = None;
         }
     }
@@ -370,8 +393,9 @@ impl Coordinator {
             ended,
             revision: found.progress.map_or(0, |it| it.revision),
             asked_at,
+            round_trip: asked_at.elapsed(),
             connections: *self.connections_made().borrow(),
-            raft_term: found.progress.map_or(0, |it| it.raft_term),
+            raft_term: Some(found.progress.map_or(0, |it| it.raft_term)),
         });
         if last.is_some_and(|last| last.id != found.id()) {
             tracing::warn!(

@@ -12,11 +12,14 @@ use tokio::time::Instant;
 
 use super::client::CALL_TIMEOUT;
 use super::records::Record;
-use super::{BegunOrder, Coordinator, CoordinatorError, UnbrokenRun};
+use super::{BegunOrder, Coordinator, CoordinatorError, DomainLimits, UnbrokenRun};
 
 const MAX_NOTES: usize = 64;
 const MAX_INHERITED_NOTES: usize = 4 * MAX_NOTES;
 const MAX_DROPPED_EPOCHS: usize = 16;
+
+/// Stands for the account in a note that is for a whole database. It is no address.
+pub const EVERY_ACCOUNT: &str = "*";
 
 /// A log that reaches this position in this epoch has the order.
 pub type Commit = (Epoch, Position);
@@ -39,6 +42,10 @@ pub enum Safeguard {
     TakenBy(String),
     /// A restore could not tell what became of the account afterwards.
     Unknown,
+    /// Level 6. Its script was switched off, and its outbox stopped.
+    ScriptOff,
+    /// Level 6. The message with this order was withdrawn. Its note is for [`EVERY_ACCOUNT`].
+    Withdrawal(String),
 }
 
 impl Safeguard {
@@ -122,6 +129,16 @@ pub struct Safeguards {
     /// Level 6.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub begun: Vec<BegunOrder>,
+    /// Level 6. The database may have forgotten accounts unseen, with UIDVALIDITYs up to this one.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub forgotten_validities: u32,
+    /// Level 6. Only in what a restore hands in. The coordinator keeps them in the domains' own records.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub domain_limits: Vec<(String, DomainLimits)>,
+}
+
+fn is_zero(number: &u32) -> bool {
+    *number == 0
 }
 
 impl Record for Safeguards {
@@ -156,6 +173,7 @@ impl Safeguards {
     pub fn merge(&mut self, other: &Self) {
         self.further_parts = self.further_parts.max(other.further_parts);
         self.may_lack_holds |= other.may_lack_holds;
+        self.forgotten_validities = self.forgotten_validities.max(other.forgotten_validities);
         for new in &other.notes {
             self.inherited.retain(|it| !new.replaces(it));
             let is_same = |it: &&mut SafeguardNote| {
@@ -254,6 +272,7 @@ impl Coordinator {
         mut undone: Safeguards,
     ) -> Result<(), CoordinatorError> {
         let run = self.present_run().await?;
+        self.restore_domains(&undone.domain_limits).await?;
         if undone.notes.len() > Safeguards::MAX_UNDONE_BY_RESTORE {
             undone.dropped.push(BEFORE_RESTORE);
             let excess = undone.notes.split_off(Safeguards::MAX_UNDONE_BY_RESTORE);

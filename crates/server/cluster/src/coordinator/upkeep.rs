@@ -39,6 +39,14 @@ impl Coordinator {
         matches!(self.backend(), Backend::Etcd(_))
     }
 
+    /// The configured URL of each member of etcd that no longer answers this node.
+    pub fn silent_members(&self) -> Vec<String> {
+        match self.backend() {
+            Backend::Etcd(client) => client.silent_members(),
+            _ => Vec::new(),
+        }
+    }
+
     /// For the status. Each says what to do.
     pub fn warnings(&self) -> Vec<String> {
         let warnings = self.upkeep_warnings().lock();

@@ -59,11 +59,13 @@ pub struct Purpose {
     pub attempt: u64,
 }
 
-/// An authenticated dialler.
+/// The other end, once it is authenticated.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Caller {
     pub node: NodeId,
     pub run: RunId,
+    /// The highest format level that its build reads.
+    pub level: u8,
     pub purpose: Purpose,
 }
 
@@ -167,6 +169,7 @@ impl Hello {
         Caller {
             node: NodeId(self.from.get()),
             run: RunId(self.run.get()),
+            level: self.level,
             purpose: Purpose {
                 channel: self.channel,
                 attempt: self.attempt.get(),
@@ -211,13 +214,13 @@ fn proof(secret: &Secret, role: Role, call: &Hello, answer: &Hello) -> blake3::H
         .finalize()
 }
 
-/// Authenticates a connection that we opened to node `to`, and returns which run of it answered.
+/// Authenticates a connection that we opened to node `to`, and returns who answered.
 pub async fn dial(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     me: &Identity,
     to: NodeId,
     purpose: Purpose,
-) -> Result<RunId, HandshakeError> {
+) -> Result<Caller, HandshakeError> {
     let call = Hello::new(me, to, purpose);
     send(stream, call.as_bytes()).await?;
     let answer = Hello::read(stream).await?;
@@ -230,7 +233,7 @@ pub async fn dial(
     if read_proof(stream).await? != proof(&me.secret, Role::Acceptor, &call, &answer) {
         return Err(HandshakeError::Secret(to));
     }
-    Ok(answer.sender().run)
+    Ok(answer.sender())
 }
 
 /// Authenticates a connection that was opened to us, by a node for which `is_peer` holds.

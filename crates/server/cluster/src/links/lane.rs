@@ -1,10 +1,10 @@
 //! One connection of a link: its reader, its writer and its heartbeats.
 
 use std::io;
-use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
+use candor_threads::after_ready_tasks;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -154,17 +154,4 @@ pub async fn write_lane(
             write_heartbeat(&mut stream, dozes).await?;
         }
     }
-}
-
-/// Goes to the back of the runtime's queue. Unlike `yield_now`, it does not poll the sockets.
-pub async fn after_ready_tasks() {
-    let mut has_waited = false;
-    std::future::poll_fn(|context| {
-        if std::mem::replace(&mut has_waited, true) {
-            return Poll::Ready(());
-        }
-        context.waker().wake_by_ref();
-        Poll::Pending
-    })
-    .await;
 }

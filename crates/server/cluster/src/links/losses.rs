@@ -19,8 +19,11 @@ const UNACKED: usize = 6;
 const LAST_DATA_RECV: usize = 13;
 const LAST_ACK_RECV: usize = 14;
 const TOTAL_RETRANS: usize = 25;
+const NOTSENT_BYTES: usize = 36;
 const DATA_SEGS_OUT: usize = 39;
 const DSACK_DUPS: usize = 54;
+/// A value of the first byte.
+const ESTABLISHED: u8 = 1;
 
 sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, Words);
 sockopt_impl!(
@@ -62,6 +65,17 @@ pub fn packets_in_flight(socket: &impl AsFd) -> std::io::Result<u32> {
     Ok(getsockopt(socket, ShortTcpInfo)?[UNACKED])
 }
 
+/// Whether the connection is open both ways, and all that was written has been acknowledged.
+/// It takes one system call. `false` also if the kernel does not tell.
+pub fn is_open_and_settled(socket: &impl AsFd) -> bool {
+    *HAS_ALL_FIELDS
+        && getsockopt(socket, TcpInfo).is_ok_and(|info| {
+            info[0].to_ne_bytes()[0] == ESTABLISHED
+                && info[UNACKED] == 0
+                && info[NOTSENT_BYTES] == 0
+        })
+}
+
 #[cfg(test)]
 mod tests {
     use std::io::{Read, Write};
@@ -83,5 +97,21 @@ mod tests {
         }
         let counts = count_packets(&[near.into()]).unwrap();
         assert_eq!((counts.sent, counts.lost), (7, 0));
+    }
+
+    #[test]
+    fn a_connection_is_not_settled_while_bytes_wait_for_a_reader_or_after_a_reset() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut near = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (far, _) = listener.accept().unwrap();
+        assert!(is_open_and_settled(&near));
+        near.set_nonblocking(true).unwrap();
+        // The reader's window closes, so that nothing is in flight and much is unsent.
+        while near.write(&[0; 1 << 16]).is_ok() || packets_in_flight(&near).unwrap() > 0 {}
+        assert!(!is_open_and_settled(&near));
+        drop(far);
+        near.set_nonblocking(false).unwrap();
+        near.read(&mut [0]).unwrap_err();
+        assert!(!is_open_and_settled(&near));
     }
 }

@@ -39,7 +39,6 @@ pub use handshake::Secret;
 use handshake::{Identity, RunId};
 use keyring::Keyring;
 pub use lane::Lane;
-pub use lane::after_ready_tasks;
 use peer::PeerTask;
 use queue::FrameSender;
 pub use wire::{PeerTls, certified_name};
@@ -172,9 +171,11 @@ impl Links {
             tls: self.tls.clone(),
             peer,
             handler,
+            pool: candor_threads::Pool::current(),
             was_added,
             may_doze: self.may_doze,
             is_carrying: false.into(),
+            path: Default::default(),
         };
         tokio::spawn(task.run(arrivals));
     }

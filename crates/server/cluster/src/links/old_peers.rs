@@ -7,7 +7,7 @@ use candor_replica::NodeId;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use super::handshake::{HandshakeError, Identity, Purpose, RunId, Secret, dial};
+use super::handshake::{Caller, HandshakeError, Identity, Purpose, RunId, Secret, dial};
 use super::wire::{PeerTls, Wire};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -41,7 +41,7 @@ async fn greet(
     to: NodeId,
     address: String,
     tls: Option<PeerTls>,
-) -> Result<RunId, HandshakeError> {
+) -> Result<Caller, HandshakeError> {
     let identity = Identity {
         node: me,
         run: RunId::fresh(),

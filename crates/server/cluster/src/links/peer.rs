@@ -10,9 +10,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use candor_threads::{Pool, Task};
+use futures_util::future::{join_all, select_all};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::Receiver;
-use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use super::accept::{Arrival, in_time};
@@ -48,11 +49,14 @@ pub struct PeerTask {
     pub tls: Option<PeerTls>,
     pub peer: Arc<Peer>,
     pub handler: Arc<dyn LinkHandler>,
+    /// Runs the lanes.
+    pub pool: Pool,
     /// The config does not list the peer.
     pub was_added: bool,
     pub may_doze: bool,
     /// From `up` until after `down`.
     pub is_carrying: AtomicBool,
+    pub path: trial::PathRecord,
 }
 
 impl PeerTask {
@@ -100,8 +104,10 @@ impl PeerTask {
                         .carry(streams, next_knock(&mut knocks, Some(run)))
                         .await
                         .is_some();
+                    self.path.link_ended(run);
                 }
                 Err(error) => {
+                    self.path.attempt_failed();
                     self.report(&mut failures, &error);
                     retry = (retry * 2).min(SLOWEST_RETRY);
                 }
@@ -134,15 +140,17 @@ impl PeerTask {
     async fn dial(&self, purpose: Purpose) -> Result<(RunId, Terms, Wire), HandshakeError> {
         in_time(async {
             let (stream, node) = (self.connect(purpose).await?, self.peer.node);
+            self.path.connected();
             let mut wire = Wire::dial(stream, self.tls.as_ref(), node).await?;
-            let run = handshake::dial(&mut wire.stream(), &self.identity, node, purpose).await?;
+            let peer = handshake::dial(&mut wire.stream(), &self.identity, node, purpose).await?;
+            let run = peer.run;
             let Identity {
                 node: me, keyring, ..
             } = &*self.identity;
             keyring.dial(wire.stream(), *me, node).await?;
             *self.peer.dialled.lock() = Some(run);
             let terms = self.peer.agree_on_terms(wire.stream(), run).await?;
-            trial::dial(wire.stream()).await?;
+            trial::dial(wire.stream(), &self.path, &peer).await?;
             Ok((run, terms, wire))
         })
         .await
@@ -216,7 +224,7 @@ impl PeerTask {
         tracing::info!("the link to node {node} is up");
         self.handler.up(node);
 
-        let (mut tasks, traffic) = (JoinSet::new(), Arc::new(Traffic::new(self.may_doze)));
+        let (mut tasks, traffic) = (Vec::new(), Arc::new(Traffic::new(self.may_doze)));
         let lanes = Lane::ALL
             .into_iter()
             .zip(streams.lanes)
@@ -226,14 +234,24 @@ impl PeerTask {
             let handler = self.handler.clone();
             let deliver = move |frames: &mut _| handler.frames(node, lane, frames);
             let (read, written) = (traffic.clone(), traffic.clone());
-            tasks.spawn(async move { (lane, read_lane(reader, lane, &read, deliver).await) });
-            tasks.spawn(async move { (lane, write_lane(writer, lane, queue, &written).await) });
+            tasks.push(
+                self.pool
+                    .spawn(async move { (lane, read_lane(reader, lane, &read, deliver).await) }),
+            );
+            tasks.push(
+                self.pool
+                    .spawn(async move { (lane, write_lane(writer, lane, queue, &written).await) }),
+            );
         }
+        let first_ending = async {
+            let (ending, place, _) = select_all(&mut tasks).await;
+            drop(tasks.swap_remove(place));
+            ending
+        };
         let (reason, replacement) = tokio::select! {
-            Some(ended) = tasks.join_next() => match ended {
-                Ok((lane, Err(error))) => (format!("{lane:?} lane: {error}"), None),
-                Ok((lane, Ok(()))) => (format!("{lane:?} lane: closed"), None),
-                Err(error) => (error.to_string(), None),
+            ending = first_ending => match ending {
+                (lane, Err(error)) => (format!("{lane:?} lane: {error}"), None),
+                (lane, Ok(())) => (format!("{lane:?} lane: closed"), None),
             },
             replacement = replaced => ("the peer has started anew".to_owned(), Some(replacement)),
             reason = self.peer.await_lapse(streams.terms) => (reason.to_owned(), None),
@@ -244,7 +262,7 @@ impl PeerTask {
         drop((queues, sockets));
         self.peer.note_link(None);
         // This waits for readers that are inside the handler, so no frame follows `down`.
-        tasks.shutdown().await;
+        join_all(tasks.into_iter().map(Task::cancel)).await;
         tracing::warn!("the link to node {node} is down: {reason}");
         self.handler.down(node);
         self.is_carrying.store(false, Ordering::Relaxed);

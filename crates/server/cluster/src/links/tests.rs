@@ -30,7 +30,7 @@ fn node(id: u32) -> Identity {
 }
 
 type Outcomes = (
-    Result<RunId, HandshakeError>,
+    Result<Caller, HandshakeError>,
     Result<Caller, HandshakeError>,
 );
 
@@ -64,12 +64,13 @@ async fn shake(
 async fn each_end_learns_the_others_run() {
     let (one, two) = (node(1), node(2));
     let (dialled, accepted) = shake(&one, &two, |_, _| {}).await;
-    assert_eq!(dialled.unwrap(), two.run);
+    assert_eq!(dialled.unwrap().run, two.run);
     assert_eq!(
         accepted.unwrap(),
         Caller {
             node: one.node,
             run: one.run,
+            level: crate::Build::this().level as u8,
             purpose: PURPOSE
         }
     );

@@ -1,10 +1,12 @@
 //! What only etcd has: several members, compaction, and operators who edit its keys.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use candor_cluster::{Coordinator, CoordinatorAddress, CoordinatorError};
 use candor_replica::Assignment;
+use futures_util::FutureExt;
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -204,6 +206,25 @@ async fn losing_the_leader_loses_no_swap() {
 }
 
 #[tokio::test]
+async fn a_swap_that_went_to_a_dead_leader_ends_with_the_election() {
+    // An election may outlast a call, so it can take several tries. A lost swap never succeeds.
+    eventually(async || {
+        let members = three_members().await;
+        let client = client_of(&members);
+        let old = eventually(async || try_read(&client, FIRST).await)
+            .await
+            .assignment;
+        members[2].pause();
+        // The others still follow it, for a second or more.
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        client
+            .ask(FIRST, swap_request(&old, &claimed(&old, 1)))
+            .await
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_member_without_a_quorum_answers_no_read() {
     let mut members = three_members().await;
     let (client, watcher) = (client_of(&members[2..]), client_of(&members[2..]));
@@ -268,6 +289,39 @@ async fn files_that_go_back_are_noticed_by_one_node_for_all_and_a_restart_is_not
     let request = swap_request(&backed_up, &claimed(&backed_up, 2));
     let answer = server.client().ask(FIRST, request).await.unwrap();
     assert_eq!(answer.assignment, found.assignment);
+}
+
+#[tokio::test]
+async fn an_older_revision_is_believed_though_others_make_up_for_it_at_once() {
+    const TXNS: &str = r#"grpc_server_handled_total{grpc_code="OK",grpc_method="Txn""#;
+    // On a busy machine the read may run out of time.
+    let found = eventually(async || {
+        let mut server = Server::start(Kind::Etcd).await;
+        let client = server.client();
+        client.declare_restore().await.unwrap();
+        let first = read(&client, FIRST).await;
+        let record = Assignment {
+            doubted: false,
+            ..claimed(&first, 1)
+        };
+        swap(&client, &first, &record).await;
+        let backup = server.back_up();
+        advance(&client).await;
+        advance(&client).await;
+        server.restore(backup.path()).await;
+        // This connects, and does not look for a restore.
+        eventually(async || client.domain("example.test").await).await;
+
+        let (before, mut reading) = (metric(&server, TXNS).await, pin!(try_read(&client, FIRST)));
+        assert!(reading.as_mut().now_or_never().is_none());
+        let is_answered = async || (metric(&server, TXNS).await > before).then_some(());
+        eventually(async || is_answered().await.ok_or(TXNS)).await;
+        for _ in 0..3 {
+            put(&server, "/another-user", "").await;
+        }
+        reading.await
+    });
+    assert!(found.await.assignment.doubted);
 }
 
 #[tokio::test]

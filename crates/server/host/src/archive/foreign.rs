@@ -6,13 +6,15 @@ use candor_archive::{ArchiveError, ForeignLog, History};
 use candor_disk::DatabaseId;
 use tokio::time::timeout;
 
+use super::Archiving;
 use super::marks::COORDINATOR_TIMEOUT;
-use crate::Host;
 
-impl Host {
+impl Archiving {
     pub(super) async fn foreign_log(&self, database: DatabaseId) -> Option<ForeignLog> {
-        let known = &self.0.archive.get()?.foreign_logs;
-        let read = self.with_coordinator(async move |it| it.foreign_log(database).await);
+        let known = &self.archive.get()?.foreign_logs;
+        let read = self
+            .node
+            .with_coordinator(async move |it| it.foreign_log(database).await);
         if let Ok(Ok(Some((after, end)))) = timeout(COORDINATOR_TIMEOUT, read).await {
             known.lock().insert(database, ForeignLog { after, end });
         }
@@ -21,10 +23,10 @@ impl Host {
 
     /// The uploader repeats this for as long as that log is in the archive.
     pub(super) async fn record_foreign_log(&self, database: DatabaseId, log: ForeignLog) {
-        if let Some(archive) = self.0.archive.get() {
+        if let Some(archive) = self.archive.get() {
             archive.foreign_logs.lock().insert(database, log);
         }
-        _ = (self.with_coordinator(async move |it| {
+        _ = (self.node.with_coordinator(async move |it| {
             it.record_foreign_log(database, log.after, log.end).await
         }))
         .await;
@@ -41,15 +43,18 @@ impl Host {
             return Ok(0..0);
         }
         let archived = history.database_count().await?;
-        if archived <= self.layout().database_count() {
+        if archived <= self.node.layout().database_count() {
             return Ok(0..0);
         }
         // This node may have missed a growth.
-        let orders = self.with_coordinator(async |it| it.orders().await).await;
+        let orders = self
+            .node
+            .with_coordinator(async |it| it.orders().await)
+            .await;
         let orders = orders.map_err(|error| {
             ArchiveError::Stalled(format!("the archive has a database that this node does not know, and the coordinator cannot be asked: {error}"))
         })?;
-        let own = self.layout().databases + orders.members.added_databases.len() as u32;
-        Ok(own.max(self.layout().database_count())..archived)
+        let own = self.node.layout().databases + orders.members.added_databases.len() as u32;
+        Ok(own.max(self.node.layout().database_count())..archived)
     }
 }

@@ -5,25 +5,27 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use candor_archive::{ForeignLog, LiveCopy, Timings, UnixMs};
+use candor_archive::{ForeignLog, LiveCopy, Saved, Timings, UnixMs};
 use candor_disk::DatabaseId;
 use candor_store::{
     Epoch, Interrupt, JobId, LogPoint, PageId, Position, Record, Step, Store, VerifiedPage,
 };
 use futures_util::future::join_all;
 
+use super::Archiving;
 use super::stall_notes::StallNotesFile;
 use super::{Ask, RELIEF_TIMEOUT, Told};
-use crate::Host;
 use crate::copy::HostedCopy;
 
+/// From this level on, every node understands `Ask::LastMarks`.
+const LAST_MARKS_LEVEL: u64 = 6;
 const LENT_LOG_BYTES: u64 = 1 << 20;
 const PEER_TIMEOUT: Duration = Duration::from_secs(1);
 const STALL_NOTES_READ_TIMEOUT: Duration = Duration::from_secs(30);
 const JOB_POLL: Duration = Duration::from_millis(2);
 
 pub(super) struct Live {
-    host: Host,
+    archiving: Arc<Archiving>,
     database: DatabaseId,
 }
 
@@ -41,21 +43,24 @@ impl Drop for Job {
 }
 
 impl Live {
-    pub fn new(host: &Host, database: DatabaseId) -> Self {
-        let host = host.clone();
-        Self { host, database }
+    pub fn new(archiving: &Arc<Archiving>, database: DatabaseId) -> Self {
+        let archiving = archiving.clone();
+        Self {
+            archiving,
+            database,
+        }
     }
 
     fn copy(&self) -> Option<Arc<HostedCopy>> {
-        self.host.0.copies.get(&self.database).cloned()
+        self.archiving.copies.get(&self.database).cloned()
     }
 
     fn stall_notes(&self) -> StallNotesFile {
-        StallNotesFile::new(&self.host.0.placements.data_folder, self.database)
+        StallNotesFile::new(&self.archiving.node.data_folder, self.database)
     }
 
     async fn finish<T: Send + 'static>(&self, step: Step<T>) -> Option<T> {
-        let disk = self.host.0.volumes.of(self.database).disk();
+        let disk = self.archiving.volumes.of(self.database).disk();
         let finishing = tokio::task::spawn_blocking(move || step.finish(&*disk));
         finishing.await.ok()
     }
@@ -88,7 +93,7 @@ impl Live {
         loop {
             let (_, read) = (job.copy).change(Some(generation), |it| it.export(id, pages))?;
             match read {
-                Err(Interrupt::Wait) => job.copy.drive(&self.host, []),
+                Err(Interrupt::Wait) => job.copy.drive(&self.archiving.copies, []),
                 read => return read.ok(),
             }
             tokio::time::sleep(JOB_POLL).await;
@@ -102,43 +107,56 @@ impl LiveCopy for Live {
     }
 
     fn is_uploader(&self) -> bool {
-        self.host.is_uploader(self.database)
+        self.archiving.is_uploader(self.database)
     }
 
     fn latest_time(&self) -> Option<UnixMs> {
-        self.host.latest_time()
+        self.archiving.node.latest_time()
     }
 
     fn rough_time(&self) -> Option<UnixMs> {
-        self.host.time_for_marks()
+        self.archiving.node.time_for_marks()
     }
 
     async fn recorded_end(&self) -> Option<(Epoch, LogPoint)> {
-        let recorded = self.host.recorded_end(self.database).await?;
+        let recorded = self.archiving.recorded_end(self.database).await?;
         Some((recorded.timeline, recorded.end))
     }
 
+    async fn marks_elsewhere(&self) -> Vec<(u32, Saved)> {
+        let Archiving { node, peers, .. } = &*self.archiving;
+        let mut others = node.copies(self.database);
+        others.retain(|&it| it != node.me() && peers.is_up(it) && node.level() >= LAST_MARKS_LEVEL);
+        let ask = |it| (self.archiving).ask_archiver(it, Ask::LastMarks, PEER_TIMEOUT);
+        let answers = join_all(others.iter().copied().map(ask)).await;
+        let marks = others.iter().zip(answers).filter_map(|it| match it {
+            (other, Some(Told::LastMarks(saved))) => Some((other.0, saved)),
+            _ => None,
+        });
+        marks.collect()
+    }
+
     async fn foreign_log(&self) -> Option<ForeignLog> {
-        self.host.foreign_log(self.database).await
+        self.archiving.foreign_log(self.database).await
     }
 
     async fn record_foreign_log(&self, log: ForeignLog) {
-        self.host.record_foreign_log(self.database, log).await;
+        self.archiving.record_foreign_log(self.database, log).await;
     }
 
     async fn timings_elsewhere(&self, log: Range<Position>) -> Vec<Timings> {
         let ask = async |node| {
             let ask = Ask::Timings(self.database, log.start, log.end);
-            if self.host.is_up(node)
+            if self.archiving.peers.is_up(node)
                 && let Some(Told::Timings(it)) =
-                    self.host.ask_archiver(node, ask, PEER_TIMEOUT).await
+                    self.archiving.ask_archiver(node, ask, PEER_TIMEOUT).await
             {
                 return it;
             }
             Timings::default()
         };
-        let copies = self.host.copies(self.database).into_iter();
-        join_all(copies.filter(|&it| it != self.host.me()).map(ask)).await
+        let copies = self.archiving.node.copies(self.database).into_iter();
+        join_all(copies.filter(|&it| it != self.archiving.node.me()).map(ask)).await
     }
 
     async fn load_stall_notes(&self) -> Bytes {
@@ -158,10 +176,14 @@ impl LiveCopy for Live {
     }
 
     async fn relief(&self, timeline: Epoch, from: Position, turn: usize) -> Option<Position> {
-        let partners = Vec::from_iter(self.host.partners([self.database]));
+        let partners = Vec::from_iter(self.archiving.partners([self.database]));
         let node = partners[turn.checked_rem(partners.len())?];
         let ask = Ask::Relieve(self.database, timeline, from);
-        match self.host.ask_archiver(node, ask, RELIEF_TIMEOUT).await? {
+        match self
+            .archiving
+            .ask_archiver(node, ask, RELIEF_TIMEOUT)
+            .await?
+        {
             Told::Relieved(end) => Some(end),
             _ => None,
         }
@@ -169,13 +191,14 @@ impl LiveCopy for Live {
 
     async fn read_log(&self, timeline: Epoch, from: Position, max_bytes: u64) -> Vec<Record> {
         let mut records = (self.own_log(timeline, from, max_bytes).await).unwrap_or_default();
-        for peer in self.host.copies(self.database) {
+        for peer in self.archiving.node.copies(self.database) {
             let ask = Ask::Log(self.database, timeline, from);
             if records.is_empty()
-                && peer != self.host.me()
-                && let Some(Told::Log(lent)) = self.host.ask_archiver(peer, ask, PEER_TIMEOUT).await
+                && peer != self.archiving.node.me()
+                && let Some(Told::Log(lent)) =
+                    self.archiving.ask_archiver(peer, ask, PEER_TIMEOUT).await
             {
-                let identity = self.host.identity(self.database);
+                let identity = self.archiving.node.identity(self.database);
                 let check = |mut bytes| Record::take(&mut bytes, identity).ok();
                 records.extend(lent.into_iter().map_while(check));
             }

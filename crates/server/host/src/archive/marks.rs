@@ -1,5 +1,6 @@
 //! Writes down how far the archive has got: in the archive, and then in the coordinator.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use candor_archive::{ArchiveError, CompletenessMark, UnixMs};
@@ -8,7 +9,8 @@ use candor_disk::DatabaseId;
 use futures_util::future::join_all;
 
 use super::Archive;
-use crate::Host;
+use super::Archiving;
+use crate::node_state::NodeState;
 
 const SAVE_MARKS_EVERY: Duration = Duration::from_secs(3);
 /// For each database that has changed, and at each flush.
@@ -16,13 +18,15 @@ const RECORD_END_EVERY: Duration = Duration::from_secs(60);
 /// Uploads go on without the coordinator.
 pub(super) const COORDINATOR_TIMEOUT: Duration = Duration::from_millis(500);
 
-impl Host {
+impl NodeState {
     /// By a clock that two nodes agree on, closely if they can.
     pub fn time_for_marks(&self) -> Option<UnixMs> {
         let roughly = || Some(UnixMs(self.agreed_unix_seconds()?.saturating_mul(1000)));
         self.agreed_time().or_else(roughly)
     }
+}
 
+impl Archiving {
     /// Saves the marks of all the databases that this node uploads.
     pub(super) async fn save_marks(
         &self,
@@ -34,7 +38,7 @@ impl Host {
         };
         // An archive that was begun or resumed since the last hold was placed must know of holds too.
         let has_had_holds = self
-            .0
+            .node
             .coordinator
             .seen_orders()
             .borrow()
@@ -61,7 +65,9 @@ impl Host {
                 !last.covers(&new) && (!may_wait || at.elapsed() >= RECORD_END_EVERY)
             });
             let id = mark.database;
-            let raise = self.with_coordinator(async move |it| it.raise_archived_end(id, new).await);
+            let raise = self
+                .node
+                .with_coordinator(async move |it| it.raise_archived_end(id, new).await);
             if is_due && raise.await.is_ok() {
                 (archive.recorded_ends.lock()).insert(mark.database, (Instant::now(), new));
             }
@@ -72,8 +78,10 @@ impl Host {
 
     /// Of the present archive. Without the coordinator, it is the last that this node has recorded.
     pub(super) async fn recorded_end(&self, database: DatabaseId) -> Option<ArchivedEnd> {
-        let archive = self.0.archive.get()?;
-        let read = self.with_coordinator(async move |it| it.archived_end(database).await);
+        let archive = self.archive.get()?;
+        let read = self
+            .node
+            .with_coordinator(async move |it| it.archived_end(database).await);
         let recorded = match tokio::time::timeout(COORDINATOR_TIMEOUT, read).await {
             Ok(Ok(recorded)) => recorded,
             _ => archive.recorded_ends.lock().get(&database).map(|it| it.1),
@@ -84,12 +92,12 @@ impl Host {
 }
 
 /// The uploaders report what is wrong with the archive.
-pub(super) async fn keep_saving_marks(host: Host) {
-    let archive = host.0.archive.get().expect("it has just been set");
+pub(super) async fn keep_saving_marks(archiving: Arc<Archiving>) {
+    let archive = archiving.archive.get().expect("it has just been set");
     let mut turns = tokio::time::interval(SAVE_MARKS_EVERY);
     turns.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     loop {
         turns.tick().await;
-        _ = host.save_marks(archive, None).await;
+        _ = archiving.save_marks(archive, None).await;
     }
 }

@@ -1,40 +1,44 @@
 //! Joins a node's copies to the archive. All of its work runs on threads of its own, and holds a
 //! copy's lock only to look, so an archive that is down or slow delays no mail.
 
+mod domains;
 mod foreign;
 mod live;
 mod marks;
 mod ownership;
 mod partners;
+mod searching;
 mod stall_notes;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use candor_archive::{
-    ArchiveError, Archiver, Beginning, ForeignLog, History, OwnLog, Settings, Status, Timings,
-    UnixMs, Verification,
+    ArchiveError, Archiver, Beginning, ForeignLog, History, Settings, Status, Timings, UnixMs,
+    Verification,
 };
 use candor_cluster::ArchivedEnd;
 use candor_disk::DatabaseId;
-use candor_replica::{Input, NodeId};
-use candor_store::{Epoch, Identity, Lsn, PageId, Position, ReadId, Store};
-use futures_util::FutureExt;
+use candor_replica::NodeId;
+use candor_store::{Epoch, Identity, Lsn, Position, Store};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::Semaphore;
 
-use crate::Host;
-use crate::copy::{HostedCopy, Work};
+use crate::copies::Copies;
+use crate::node_state::NodeState;
 use crate::peers::Asker;
+use crate::peers::Peers;
 use crate::peers::detours::Passed;
+use crate::volume::Volumes;
 use crate::wire::{Question, Response};
+pub use domains::{KEEPER_OF_LIMITS, archived_domain_limits};
 use live::Live;
 pub use ownership::TakeoverError;
 use partners::{Partners, Standing, follow_partners};
@@ -46,8 +50,6 @@ const UPDATE_KEPT_LOG_EVERY: Duration = Duration::from_millis(100);
 const FOLLOW_HISTORIES_EVERY: Duration = Duration::from_secs(30);
 /// Searches for pages, by all the node's copies together.
 const MAX_SEARCHES: usize = 128;
-/// Repair then goes on without the answer, and takes it if it still comes.
-const SEARCH_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 /// Flushes and verifications that other nodes wait for.
 const MAX_ORDERS: usize = 256;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -57,6 +59,15 @@ const COUNT_REMNANTS_EVERY: Duration = Duration::from_secs(120);
 const RELIEF_TIMEOUT: Duration = Duration::from_secs(10);
 /// The uploader gives up when it is stuck. This only bounds the wait for a lost response.
 pub(crate) const ORDER_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
+
+/// This node's work on the archive, if it has one.
+pub struct Archiving {
+    pub(crate) node: Arc<NodeState>,
+    pub(crate) peers: Arc<Peers>,
+    pub(crate) copies: Arc<Copies>,
+    pub(crate) volumes: Arc<Volumes>,
+    pub(crate) archive: OnceLock<Archive>,
+}
 
 pub(crate) struct Archive {
     history: History,
@@ -91,6 +102,8 @@ pub(crate) enum Ask {
     FindProbe(u64),
     Timings(DatabaseId, Position, Position),
     Relieve(DatabaseId, Epoch, Position),
+    /// Level 6.
+    LastMarks,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -105,13 +118,20 @@ pub(crate) enum Told {
     SetAside(u64),
     Timings(Timings),
     Relieved(Position),
+    LastMarks(candor_archive::Saved),
 }
 
-impl Host {
-    /// Call it once, straight after [`Host::start`]. `unlabelled` is the archive that the node had
+impl NodeState {
+    pub fn identity(&self, database: DatabaseId) -> Identity {
+        self.storage_secret.identity(self.layout(), database)
+    }
+}
+
+impl Archiving {
+    /// Call it once, straight after `Host::start`. `unlabelled` is the archive that the node had
     /// under a release without labels.
     pub fn start_archiving(
-        &self,
+        self: &Arc<Self>,
         history: History,
         settings: Settings,
         unlabelled: Option<Beginning>,
@@ -122,7 +142,7 @@ impl Host {
             .thread_name("archive")
             .enable_all()
             .build()?;
-        let archive = self.0.archive.get_or_init(|| Archive {
+        let archive = self.archive.get_or_init(|| Archive {
             history,
             runtime: runtime.handle().clone(),
             archivers: Mutex::default(),
@@ -137,15 +157,16 @@ impl Host {
         });
         // Like the host, it lives as long as the process.
         std::mem::forget(runtime);
-        self.0.volumes.each_pacer(|it| it.use_archive());
+        self.volumes.each_pacer(|it| it.use_archive());
         // Until the archive has been asked, log that was kept for it stays.
-        for id in self.layout().database_ids() {
-            self.0.volumes.keep_log_for_archive(id, Some(Position(0)));
+        for id in self.node.layout().database_ids() {
+            self.volumes.keep_log_for_archive(id, Some(Position(0)));
         }
         archive.runtime.spawn(follow_copies(self.clone(), settings));
         archive.runtime.spawn(follow_partners(self.clone()));
         let (runtime, history) = (&archive.runtime, || archive.history.clone());
         runtime.spawn(follow_histories(history()));
+        runtime.spawn(domains::keep_noting_domains(self.clone()));
         runtime.spawn(marks::keep_saving_marks(self.clone()));
         runtime.spawn(ownership::follow_record(self.clone(), history()));
         runtime.spawn(ownership::follow_secret(history()));
@@ -154,11 +175,7 @@ impl Host {
 
     /// With the runtime on which to use it.
     pub fn archive(&self) -> Option<(&History, &Handle)> {
-        (self.0.archive.get()).map(|archive| (&archive.history, &archive.runtime))
-    }
-
-    pub fn identity(&self, database: DatabaseId) -> Identity {
-        self.0.storage_secret.identity(self.layout(), database)
+        (self.archive.get()).map(|archive| (&archive.history, &archive.runtime))
     }
 
     /// The last that the archive has, or zero without an archive. `None` if it does not tell in time.
@@ -171,15 +188,15 @@ impl Host {
 
     /// The copy has been at work since `began`.
     pub(crate) fn note_commits(&self, database: DatabaseId, store: &Store, began: Duration) {
-        let archive = self.0.archive.get();
+        let archive = self.archive.get();
         if let Some(archiver) = archive.and_then(|it| it.archivers.lock().get(&database).cloned()) {
-            archiver.note_commits(store, self.now().monotonic.saturating_sub(began));
+            archiver.note_commits(store, self.node.now().monotonic.saturating_sub(began));
         }
     }
 
     /// Of the databases that this node uploads.
     pub fn own_archive_status(&self) -> BTreeMap<DatabaseId, Status> {
-        let archivers = self.0.archive.get().map(|it| it.archivers.lock().clone());
+        let archivers = self.archive.get().map(|it| it.archivers.lock().clone());
         let archivers = archivers.into_iter().flatten();
         (archivers.filter_map(|(id, archiver)| Some((id, archiver.status()?)))).collect()
     }
@@ -239,11 +256,13 @@ impl Host {
         let asking = async {
             match ask {
                 Ask::Status | Ask::Flush(..) | Ask::SetForeignObjectsAside(..) | Ask::Verify(_)
-                    if !self.is_up(node) =>
+                    if !self.peers.is_up(node) =>
                 {
-                    self.ask_through_others(node, Passed::Archive(ask)).await
+                    self.peers
+                        .ask_through_others(node, Passed::Archive(ask))
+                        .await
                 }
-                _ => self.ask(node, Question::Archive(ask)).await,
+                _ => self.peers.ask(node, Question::Archive(ask)).await,
             }
         };
         match tokio::time::timeout(timeout, asking).await {
@@ -252,40 +271,43 @@ impl Host {
         }
     }
 
-    pub(crate) fn answer_about_archive(&self, ask: Ask, asker: Asker) {
-        let Some(archive) = self.0.archive.get() else {
+    pub(crate) fn answer_about_archive(self: &Arc<Self>, ask: Ask, asker: Asker) {
+        let Some(archive) = self.archive.get() else {
             let response = match ask {
                 Ask::Standing => Response::Archive(Told::Standing(self.standing_aside())),
                 _ => Response::Nothing,
             };
-            return self.respond(asker, response);
+            return self.peers.respond(asker, response);
         };
         let Ok(room) = archive.orders.clone().try_acquire_owned() else {
-            return self.respond(asker, Response::Nothing);
+            return self.peers.respond(asker, Response::Nothing);
         };
-        let host = self.clone();
+        let archiving = self.clone();
         archive.runtime.spawn(async move {
-            let told = host.carry_out(ask).await;
-            host.respond(asker, told.map_or(Response::Nothing, Response::Archive));
+            let told = archiving.carry_out(ask).await;
+            archiving
+                .peers
+                .respond(asker, told.map_or(Response::Nothing, Response::Archive));
             drop(room);
         });
     }
 
-    async fn carry_out(&self, ask: Ask) -> Option<Told> {
-        let archiver = |id| self.0.archive.get()?.archivers.lock().get(&id).cloned();
+    async fn carry_out(self: &Arc<Self>, ask: Ask) -> Option<Told> {
+        let archiver = |id| self.archive.get()?.archivers.lock().get(&id).cloned();
         let outcome = match ask {
             Ask::Status => Ok(Told::Status(self.own_archive_status())),
-            Ask::Standing => Ok(Told::Standing(self.standing(self.0.archive.get()?))),
+            Ask::LastMarks => Ok(Told::LastMarks(self.archive.get()?.history.last_saved()?)),
+            Ask::Standing => Ok(Told::Standing(self.standing(self.archive.get()?))),
             Ask::ReadRecord => {
-                _ = self.read_ownership(&self.0.archive.get()?.history).await;
+                _ = self.read_ownership(&self.archive.get()?.history).await;
                 return None;
             }
             Ask::FindProbe(probe) => {
-                let found = self.0.archive.get()?.history.finds_probe(probe).await;
+                let found = self.archive.get()?.history.finds_probe(probe).await;
                 Ok(Told::Found(found.unwrap_or(false)))
             }
             Ask::Flush(id, through, asked_at) => {
-                let (archive, archiver) = (self.0.archive.get()?, archiver(id)?);
+                let (archive, archiver) = (self.archive.get()?, archiver(id)?);
                 let flush = async {
                     archiver.flush(through).await?;
                     if let Some(it) = self.foreign_databases(&archive.history, id).await?.next() {
@@ -301,7 +323,7 @@ impl Host {
                 flush.await
             }
             Ask::SetForeignObjectsAside(id, applied) => {
-                let (history, archiver) = (&self.0.archive.get()?.history, archiver(id)?);
+                let (history, archiver) = (&self.archive.get()?.history, archiver(id)?);
                 let set_aside = async {
                     let added = self.foreign_databases(history, id).await?;
                     let objects = history.set_databases_aside(added).await?;
@@ -317,7 +339,7 @@ impl Host {
             }
             Ask::Verify(id) => {
                 let verified = archiver(id)?.verify().await;
-                verified.map(|it| Told::Verified(it.for_level(self.level())))
+                verified.map(|it| Told::Verified(it.for_level(self.node.level())))
             }
             Ask::Log(id, timeline, from) => {
                 let records = Live::new(self, id).lend_log(timeline, from).await;
@@ -329,61 +351,6 @@ impl Host {
             Err(ArchiveError::NotUploading) => None,
             Err(error) => Some(Told::Failed(error.to_string())),
         }
-    }
-
-    pub(crate) fn fetch_archived(
-        &self,
-        copy: Arc<HostedCopy>,
-        generation: u64,
-        id: ReadId,
-        wanted: Vec<(PageId, Lsn)>,
-    ) {
-        let archive = self
-            .0
-            .archive
-            .get()
-            .expect("repair was told that there is one");
-        let (host, history) = (self.clone(), archive.history.clone());
-        let room = archive.searches.clone().try_acquire_owned();
-        archive.runtime.spawn(async move {
-            let answer = |images, searched| {
-                let work = Work::Result(generation, Input::Archived(id, images, searched));
-                copy.post(host.clone(), work);
-            };
-            let Ok(_room) = room else {
-                return answer(Vec::new(), Vec::new());
-            };
-            let live = Live::new(&host, copy.id);
-            let read = |at| live.own_record(at).boxed();
-            let own = (host.repair_settings().log_rebuilds).then_some::<OwnLog>(&read);
-            let search = history.find_own_pages(copy.id, host.identity(copy.id), &wanted, own);
-            let mut search = std::pin::pin!(search);
-            let found = match tokio::time::timeout(SEARCH_ANSWER_TIMEOUT, &mut search).await {
-                Ok(found) => found,
-                Err(_) => {
-                    answer(Vec::new(), Vec::new());
-                    search.await
-                }
-            };
-            let Ok((found, is_conclusive)) = found else {
-                return answer(Vec::new(), Vec::new());
-            };
-            // The archive may lack a page only because it is an older copy.
-            let archive = host.0.archive.get().expect("it has been searched");
-            let archiver = archive.archivers.lock().get(&copy.id).cloned();
-            let lacks = |(page, version): &(PageId, Lsn)| {
-                found.get(page).is_none_or(|it| it.version() != *version)
-            };
-            let is_conclusive = match archiver.filter(|_| is_conclusive && wanted.iter().any(lacks))
-            {
-                Some(archiver) => archiver.check_recorded_end().await.is_ok(),
-                None => is_conclusive,
-            };
-            let images =
-                (found.iter()).map(|(&page, it)| (page, Bytes::copy_from_slice(it.image())));
-            let searched = wanted.iter().filter(|_| is_conclusive).map(|it| it.0);
-            answer(images.collect(), searched.collect());
-        });
     }
 }
 
@@ -410,10 +377,14 @@ async fn follow_histories(history: History) {
     }
 }
 
-async fn run_archiver(host: Host, database: DatabaseId, archiver: Arc<Archiver<Live>>) {
+async fn run_archiver(
+    archiving: Arc<Archiving>,
+    database: DatabaseId,
+    archiver: Arc<Archiver<Live>>,
+) {
     let keep_log = async {
         loop {
-            (host.0.volumes).keep_log_for_archive(database, archiver.keeps_log_from());
+            (archiving.volumes).keep_log_for_archive(database, archiver.keeps_log_from());
             tokio::time::sleep(UPDATE_KEPT_LOG_EVERY).await;
         }
     };
@@ -424,18 +395,22 @@ async fn run_archiver(host: Host, database: DatabaseId, archiver: Arc<Archiver<L
 }
 
 /// Gives each of the node's copies an archiver.
-async fn follow_copies(host: Host, settings: Settings) {
-    let archive = host.0.archive.get().expect("it has just been set");
+async fn follow_copies(archiving: Arc<Archiving>, settings: Settings) {
+    let archive = archiving.archive.get().expect("it has just been set");
     let mut tasks = BTreeMap::new();
     loop {
-        for id in host.layout().database_ids() {
-            match (host.0.copies.contains_key(&id), tasks.contains_key(&id)) {
+        for id in archiving.node.layout().database_ids() {
+            match (archiving.copies.contains_key(&id), tasks.contains_key(&id)) {
                 (true, false) => {
-                    let (history, live) = (archive.history.clone(), Live::new(&host, id));
-                    let archiver = Archiver::new(history, id, host.identity(id), live, settings);
+                    let (history, live) = (archive.history.clone(), Live::new(&archiving, id));
+                    let archiver =
+                        Archiver::new(history, id, archiving.node.identity(id), live, settings);
                     let archiver = Arc::new(archiver);
                     archive.archivers.lock().insert(id, archiver.clone());
-                    tasks.insert(id, tokio::spawn(run_archiver(host.clone(), id, archiver)));
+                    tasks.insert(
+                        id,
+                        tokio::spawn(run_archiver(archiving.clone(), id, archiver)),
+                    );
                 }
                 (false, true) => {
                     archive.archivers.lock().remove(&id);

@@ -1,13 +1,15 @@
 //! Keeps the coordinator's record of the archive and the archive's label the same.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use candor_archive::{ArchiveError, History, Label, Mismatch, Ownership, Takeover};
 use candor_cluster::{ArchiveRecord, Coordinator, CoordinatorError};
 use futures_util::future::join_all;
 
+use super::Archiving;
 use super::{Ask, Told};
-use crate::Host;
+use crate::node_state::NodeState;
 
 const READ_RECORD_EVERY: Duration = Duration::from_secs(2);
 /// Until the coordinator has answered once.
@@ -24,7 +26,7 @@ pub enum TakeoverError {
     Raced,
 }
 
-impl Host {
+impl NodeState {
     /// On the node's runtime: a connection's work stays where it was made, failovers share it, and
     /// a hung mount can stop the archive's runtime.
     pub(super) async fn with_coordinator<
@@ -34,22 +36,27 @@ impl Host {
         &self,
         call: impl FnOnce(Coordinator) -> F,
     ) -> T {
-        match self.0.runtime.spawn(call(self.0.coordinator.clone())).await {
+        match self.runtime.spawn(call(self.coordinator.clone())).await {
             Ok(outcome) => outcome,
             // The process is ending.
             Err(_) => std::future::pending().await,
         }
     }
+}
 
+impl Archiving {
     /// Also returns the coordinator's generation.
     pub(super) async fn read_ownership(
         &self,
         history: &History,
     ) -> Result<(Option<ArchiveRecord>, u64), CoordinatorError> {
-        let archive = self.0.archive.get().expect("it has a history");
+        let archive = self.archive.get().expect("it has a history");
         // An answer must not overtake a later one.
         let _turn = archive.reading_record.lock().await;
-        let (record, generation) = self.with_coordinator(async |it| it.archive().await).await?;
+        let (record, generation) = self
+            .node
+            .with_coordinator(async |it| it.archive().await)
+            .await?;
         history.set_ownership(ownership(record, generation));
         Ok((record, generation))
     }
@@ -66,7 +73,7 @@ impl Host {
         let Some(label @ Label { id, claim }) = plan.await? else {
             return Ok(());
         };
-        let known = self.0.archive.get().and_then(|it| it.unlabelled);
+        let known = self.archive.get().and_then(|it| it.unlabelled);
         if let Some(known) = known.filter(|_| takeover == Takeover::Upgrade)
             && !history.began_as(known).await?
         {
@@ -80,8 +87,10 @@ impl Host {
             is_unfinished,
         };
         // The record comes first, so that of two nodes only one draws the label.
-        let swap =
-            |old, new| self.with_coordinator(async move |it| it.swap_archive(old, new).await);
+        let swap = |old, new| {
+            self.node
+                .with_coordinator(async move |it| it.swap_archive(old, new).await)
+        };
         if !swap(old, new(true)).await? {
             return Err(TakeoverError::Raced);
         }
@@ -115,8 +124,8 @@ impl Host {
 
     /// This node too.
     async fn ask_all_archivers(&self, ask: impl Fn() -> Ask) -> Vec<Told> {
-        let nodes = self.nodes();
-        let up = nodes.iter().filter(|&&it| self.is_up(it));
+        let nodes = self.node.nodes();
+        let up = nodes.iter().filter(|&&it| self.peers.is_up(it));
         let answers = join_all(up.map(|&it| self.ask_archiver(it, ask(), NODE_ANSWER_TIMEOUT)));
         answers.await.into_iter().flatten().collect()
     }
@@ -133,9 +142,9 @@ fn ownership(record: Option<ArchiveRecord>, generation: u64) -> Ownership {
 }
 
 /// While the coordinator is away, its last word holds.
-pub(super) async fn follow_record(host: Host, history: History) {
+pub(super) async fn follow_record(archiving: Arc<Archiving>, history: History) {
     loop {
-        _ = host.read_ownership(&history).await;
+        _ = archiving.read_ownership(&history).await;
         let pause = match history.ownership() {
             Ownership::Unknown => READ_RECORD_AT_FIRST_EVERY,
             _ => READ_RECORD_EVERY,

@@ -2,6 +2,7 @@
 //! another copy does.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use candor_archive::{UnixMs, uploader};
@@ -11,8 +12,9 @@ use candor_store::{Epoch, Position, Store};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
+use super::Archiving;
 use super::{Archive, Ask, STATUS_TIMEOUT, Told};
-use crate::Host;
+use crate::node_state::NodeState;
 
 const ASK_EVERY: Duration = Duration::from_secs(2);
 /// While the copies of partners that have just been found may still be opening.
@@ -86,21 +88,23 @@ impl Partners {
     }
 }
 
-impl Host {
+impl NodeState {
     pub(super) fn latest_time(&self) -> Option<UnixMs> {
         let agreed = self.agreed_time()?;
         Some(UnixMs(agreed.0.saturating_add(COMMIT_ALLOWANCE_MS)))
     }
+}
 
+impl Archiving {
     /// Only the archive reads them, so without one records have none.
     pub(crate) fn time_for_records(&self) -> Option<u64> {
-        let agreed = self.0.archive.get().map(|_| self.latest_time())?;
+        let agreed = self.archive.get().map(|_| self.node.latest_time())?;
         Some(agreed.map_or_else(|| UnixMs::now().0 + COMMIT_ALLOWANCE_MS, |it| it.0))
     }
 
     /// One that is stuck goes on trying, so that it reports its problem and notices its end.
     pub(super) fn is_uploader(&self, database: DatabaseId) -> bool {
-        let (Some(archive), Some(record)) = (self.0.archive.get(), self.assignment(database))
+        let (Some(archive), Some(record)) = (self.archive.get(), self.node.assignment(database))
         else {
             return false;
         };
@@ -115,11 +119,11 @@ impl Host {
                 it.absent.contains(&database) || (passes_stuck && it.stuck.contains(&database))
             };
             let can = |node| {
-                self.is_up(node)
+                self.peers.is_up(node)
                     && !partners.standings.get(&node).is_some_and(is_out)
                     && !is_passed_over(node)
             };
-            uploader(record.active, &record.ackers, can) == Some(self.me())
+            uploader(record.active, &record.ackers, can) == Some(self.node.me())
         };
         is_first(false) || (partners.may_stand_in && is_first(true))
     }
@@ -130,10 +134,13 @@ impl Host {
             (applied, (it.timeline(), it.end().position))
         };
         let look = |id| {
-            let ((applied, end), serving) = (self.0.copies.get(&id)?)
+            let ((applied, end), serving) = (self.copies.get(&id)?)
                 .inspect(|it| (ends(it.replica().store()), it.replica().serving()))
                 .ok()?;
-            let roles = self.assignment(id).map(|it| (it.active, it.ackers.clone()));
+            let roles = self
+                .node
+                .assignment(id)
+                .map(|it| (it.active, it.ackers.clone()));
             Some((
                 id,
                 View {
@@ -144,12 +151,13 @@ impl Host {
                 },
             ))
         };
-        self.hosted().filter_map(look).collect()
+        self.copies.hosted().filter_map(look).collect()
     }
 
     pub(super) fn standing(&self, archive: &Archive) -> Standing {
         let views = self.views();
-        let is_absent = |id: &DatabaseId| self.assignment(*id).is_none() || !views.contains_key(id);
+        let is_absent =
+            |id: &DatabaseId| self.node.assignment(*id).is_none() || !views.contains_key(id);
         let archivers = archive.archivers.lock().clone();
         let hangs = archivers.values().any(|it| it.hangs());
         let archived = (archivers.iter()).filter_map(|(&id, it)| Some((id, it.archived()?)));
@@ -158,7 +166,7 @@ impl Host {
         Standing {
             hangs,
             archived,
-            absent: self.hosted().filter(is_absent).collect(),
+            absent: self.copies.hosted().filter(is_absent).collect(),
             stuck: (archivers.filter_map(|(id, it)| it.is_stuck().then_some(id))).collect(),
             views,
         }
@@ -167,7 +175,7 @@ impl Host {
     /// Of a node that has no archive, so that others upload for it.
     pub(super) fn standing_aside(&self) -> Standing {
         Standing {
-            absent: self.hosted().collect(),
+            absent: self.copies.hosted().collect(),
             stuck: BTreeSet::new(),
             hangs: false,
             archived: BTreeMap::new(),
@@ -177,9 +185,9 @@ impl Host {
 
     /// Those that are up, and have a copy of any of these.
     pub(super) fn partners(&self, of: impl IntoIterator<Item = DatabaseId>) -> BTreeSet<NodeId> {
-        let nodes = of.into_iter().flat_map(|id| self.copies(id));
+        let nodes = of.into_iter().flat_map(|id| self.node.copies(id));
         nodes
-            .filter(|&it| it != self.me() && self.is_up(it))
+            .filter(|&it| it != self.node.me() && self.peers.is_up(it))
             .collect()
     }
 }
@@ -195,20 +203,22 @@ fn end_of_all_saved<'a>(
     (views.len() + may_be_silent >= copies.len()).then(|| views.iter().map(|it| it.end).max())?
 }
 
-pub(super) async fn follow_partners(host: Host) {
-    let archive = host.0.archive.get().expect("it has just been set");
+pub(super) async fn follow_partners(archiving: Arc<Archiving>) {
+    let archive = archiving.archive.get().expect("it has just been set");
     let (mut asked, mut changed_at, mut could_before) = (BTreeSet::new(), Instant::now(), false);
     loop {
-        let up = host.partners(host.hosted());
+        let up = archiving.partners(archiving.copies.hosted());
         if std::mem::replace(&mut asked, up) != asked {
             changed_at = Instant::now();
         }
         let ask = async |node| {
-            let told = host.ask_archiver(node, Ask::Standing, STATUS_TIMEOUT).await;
+            let told = archiving
+                .ask_archiver(node, Ask::Standing, STATUS_TIMEOUT)
+                .await;
             (node, told)
         };
-        let time = host.time_for_marks();
-        let (views, began) = (host.views(), Instant::now());
+        let time = archiving.node.time_for_marks();
+        let (views, began) = (archiving.views(), Instant::now());
         let answers = join_all(asked.iter().copied().map(ask)).await;
         let archivers = archive.archivers.lock().clone();
         for (_, told) in &answers {
@@ -223,8 +233,8 @@ pub(super) async fn follow_partners(host: Host) {
                 Some(Told::Standing(it)) => Some((*node, it.views.get(&id)?)),
                 _ => None,
             });
-            let all = theirs.chain(views.get(&id).map(|it| (host.me(), it)));
-            if let Some((time, end)) = time.zip(end_of_all_saved(&host.copies(id), all)) {
+            let all = theirs.chain(views.get(&id).map(|it| (archiving.node.me(), it)));
+            if let Some((time, end)) = time.zip(end_of_all_saved(&archiving.node.copies(id), all)) {
                 archiver.note_saved(time, end);
             }
         }

@@ -9,7 +9,9 @@ const DATABASE: DatabaseId = DatabaseId(0);
 #[tokio::test]
 async fn a_node_without_an_archive_leaves_its_uploads_to_others() {
     let host = &Rig::start().await.near;
-    let told = host.ask_archiver(host.me(), Ask::Standing, ORDER_TIMEOUT);
+    let told = host
+        .archiving()
+        .ask_archiver(host.me(), Ask::Standing, ORDER_TIMEOUT);
     assert!(matches!(told.await, Some(Told::Standing(it)) if it.absent.contains(&DATABASE)));
 }
 

@@ -6,7 +6,6 @@
 mod changes;
 mod haste;
 mod pool;
-mod results;
 mod ring;
 mod share;
 
@@ -25,7 +24,6 @@ use changes::{Change, ChangeTracker};
 pub(crate) use haste::Backlog;
 use haste::{Haste, USUAL_BYTES};
 use pool::Pool;
-use results::Results;
 use ring::RingThread;
 use share::{Priority, Share};
 
@@ -38,7 +36,6 @@ pub(crate) struct DiskQueue {
     pub changes: ChangeTracker,
     pool: Arc<Pool>,
     ring: Option<Arc<RingThread>>,
-    results: Arc<Results>,
     page_writes: Mutex<Share<(Request, Then)>>,
     page_write_came: Notify,
     pages_written: AtomicU64,
@@ -55,7 +52,6 @@ impl DiskQueue {
             changes: ChangeTracker::default(),
             pool,
             ring: ring.ok(),
-            results: Results::start()?,
             page_writes: Mutex::new(Share::new(USUAL_BYTES)),
             page_write_came: Notify::new(),
             pages_written: AtomicU64::new(0),
@@ -65,17 +61,16 @@ impl DiskQueue {
         Ok(queue)
     }
 
-    /// `then` runs in the runtime, on the one task that hands out all results.
+    /// `then` runs on one of the disk's threads, and must not wait.
     pub fn submit(
         self: &Arc<Self>,
         request: Request,
         then: impl FnOnce(Result<Outcome, DiskError>) + Send + 'static,
     ) {
-        let (queue, change, then): (_, _, Then) =
-            (self.clone(), Change::of(&request), Box::new(then));
+        let (queue, change) = (self.clone(), Change::of(&request));
         let then = Box::new(move |result| {
             change.into_iter().for_each(|it| queue.changes.note(it));
-            queue.results.add(then, result);
+            then(result);
         });
         let kind = request.file().kind;
         let is_bulk = kind == FileKind::Pages || kind.is_segment();

@@ -5,9 +5,10 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::thread::{self, Thread};
 
 use candor_disk::{Buffer, Disk, Outcome, READ_ATTEMPTS, Request};
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
 
 use super::Then;
 
@@ -68,13 +69,14 @@ struct Workers {
     limit: usize,
     tidy_up: fn(),
     queue: Mutex<Queue>,
-    wake: Condvar,
 }
 
 #[derive(Default)]
 struct Queue {
     tasks: VecDeque<Task>,
     threads: usize,
+    /// The last to fall asleep is woken first, since its memory is still in the processor's cache.
+    asleep: Vec<Thread>,
 }
 
 impl Workers {
@@ -84,32 +86,41 @@ impl Workers {
             limit,
             tidy_up,
             queue: Mutex::default(),
-            wake: Condvar::new(),
         })
     }
 
     fn push(self: &Arc<Self>, task: Task) {
         let mut queue = self.queue.lock();
         queue.tasks.push_back(task);
-        if self.wake.notify_one() || queue.threads >= self.limit {
+        if let Some(sleeper) = queue.asleep.pop() {
+            drop(queue);
+            return sleeper.unpark();
+        }
+        if queue.threads >= self.limit {
             return;
         }
         let workers = self.clone();
-        match (std::thread::Builder::new().name(self.name.into())).spawn(move || workers.work()) {
+        match (thread::Builder::new().name(self.name.into())).spawn(move || workers.work()) {
             Ok(_) => queue.threads += 1,
             Err(error) => tracing::warn!("cannot start a {} thread: {error}", self.name),
         }
     }
 
     fn work(&self) {
+        let me = thread::current();
         loop {
             let mut queue = self.queue.lock();
-            self.wake
-                .wait_while(&mut queue, |queue| queue.tasks.is_empty());
-            let task = queue.tasks.pop_front();
-            drop(queue);
-            task.into_iter().for_each(|task| task());
-            (self.tidy_up)();
+            // It may have woken for no reason.
+            queue.asleep.retain(|it| it.id() != me.id());
+            if let Some(task) = queue.tasks.pop_front() {
+                drop(queue);
+                task();
+                (self.tidy_up)();
+            } else {
+                queue.asleep.push(me.clone());
+                drop(queue);
+                thread::park();
+            }
         }
     }
 }

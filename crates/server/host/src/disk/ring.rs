@@ -7,10 +7,10 @@ use std::io;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use candor_cluster::after_ready_tasks;
 use candor_disk::{Request, Shortcut};
 use candor_ring::{Bell, Ending, Ring};
 use candor_store::sabotage::Sabotage;
+use candor_threads::after_ready_tasks;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -44,7 +44,7 @@ impl RingThread {
         };
         (std::thread::Builder::new().name("disk-ring".into())).spawn(work)?;
         let bell = start.recv().map_err(io::Error::other)??;
-        tokio::spawn(thread.clone().announce(bell));
+        (candor_threads::Pool::current().spawn(thread.clone().announce(bell))).detach();
         Ok(thread)
     }
 
@@ -68,6 +68,7 @@ impl RingThread {
     }
 
     fn work(&self, mut ring: Ring<Then>, pool: &Pool) {
+        candor_threads::wake_promptly();
         if Sabotage::NoRingSync.is_on() {
             ring.omit_syncs();
         }

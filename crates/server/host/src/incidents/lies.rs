@@ -15,7 +15,7 @@ use candor_process::small_file;
 use candor_replica::LyingSpell;
 use serde::{Deserialize, Serialize};
 
-use crate::Host;
+use crate::node_state::NodeState;
 use crate::volume::Volume;
 
 const FILE: &str = "disk-lies";
@@ -31,28 +31,31 @@ enum Saved {
 
 /// It blocks. Call it before a copy opens, and now and then in case the file could not be read.
 /// A file that makes no sense is taken for none.
-pub(crate) fn recall_spell(host: &Host, volume: &Volume) {
+pub(crate) fn recall_spell(node_state: &Arc<NodeState>, volume: &Volume) {
     if !volume.has_recalled_lies.load(Ordering::Acquire)
         && let Ok(saved) = small_file::read(&volume.path.join(FILE))
     {
         if let Some(Saved::First(spell)) = saved.and_then(|it| serde_json::from_slice(&it).ok()) {
-            volume.pacer.recall_lies(spell, host.now().monotonic);
+            volume.pacer.recall_lies(spell, node_state.now().monotonic);
         }
         volume.has_recalled_lies.store(true, Ordering::Release);
     }
 }
 
 /// Call it before any copy opens. It does not touch the disk until it is awaited.
-pub(crate) fn keep_spell(host: Host, volume: Arc<Volume>) -> impl Future<Output = ()> {
+pub(crate) fn keep_spell(
+    node_state: Arc<NodeState>,
+    volume: Arc<Volume>,
+) -> impl Future<Output = ()> {
     volume.pacer.expect_lies_to_be_saved();
-    keep_saving(host, volume)
+    keep_saving(node_state, volume)
 }
 
-async fn keep_saving(host: Host, volume: Arc<Volume>) {
+async fn keep_saving(node_state: Arc<NodeState>, volume: Arc<Volume>) {
     let (pacer, path) = (&volume.pacer, volume.path.join(FILE));
     let (mut saved_episodes, mut saved_at) = (None, Instant::now());
     loop {
-        let now = host.now().monotonic;
+        let now = node_state.now().monotonic;
         let spell = pacer.lies(now);
         let episodes = spell.map(|it| it.episodes);
         if episodes != saved_episodes || (spell.is_some() && saved_at.elapsed() >= SAVE_AGAIN_AFTER)

@@ -10,6 +10,8 @@ mod record;
 #[allow(clippy::disallowed_methods, reason = "a test fails at any error")]
 mod tests;
 
+use crate::node_state::NodeState;
+
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -151,10 +153,10 @@ impl Recorder {
     }
 }
 
-impl crate::Host {
+impl NodeState {
     /// Since the node started, also in the copies that it no longer has.
     pub fn pages_repaired(&self) -> u64 {
-        self.0.recorder.pages_repaired.load(Ordering::Relaxed)
+        self.recorder.pages_repaired.load(Ordering::Relaxed)
     }
 }
 

@@ -1,5 +1,7 @@
 //! Holds an open copy's replies to changes, until a third party has saved their position.
 
+use std::sync::Arc;
+
 use candor_disk::DatabaseId;
 use candor_mail::{Call, CommitPoint};
 use candor_replica::Replica;
@@ -7,7 +9,7 @@ use candor_router::is_visible_change;
 use candor_store::Lsn;
 use rustc_hash::FxHashSet;
 
-use crate::Host;
+use super::LevelFive;
 use crate::commit_notes::Commit;
 use crate::peers::Asker;
 use crate::wire::Response;
@@ -48,7 +50,12 @@ impl HeldReplies {
         Some((asker, response))
     }
 
-    pub fn send_once_noted(&mut self, host: &Host, database: DatabaseId, replica: &Replica) {
+    pub fn send_once_noted(
+        &mut self,
+        level_five: &Arc<LevelFive>,
+        database: DatabaseId,
+        replica: &Replica,
+    ) {
         if self.replies.is_empty() {
             return;
         }
@@ -57,11 +64,13 @@ impl HeldReplies {
             timeline: replica.store().committed_timeline(),
         };
         let replies = std::mem::take(&mut self.replies);
-        let (host, holders) = (host.clone(), replica.holders());
-        host.0.runtime.clone().spawn(async move {
-            host.await_third_parties(database, commit, &holders).await;
+        let (level_five, holders) = (level_five.clone(), replica.holders());
+        level_five.node.runtime.clone().spawn(async move {
+            level_five
+                .await_third_parties(database, commit, &holders)
+                .await;
             for (asker, response) in replies {
-                host.respond(asker, response);
+                level_five.peers.respond(asker, response);
             }
         });
     }

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::Host;
+use super::LevelFive;
 use crate::commit_notes::Commit;
 use crate::wire::{Question, Response};
 
@@ -53,14 +53,16 @@ impl Batch {
     }
 }
 
-impl Host {
+impl LevelFive {
     pub(crate) async fn await_third_parties(
-        &self,
+        self: &Arc<Self>,
         database: DatabaseId,
         commit: Commit,
         holders: &Holders,
     ) {
-        let mut parties = self.with_links(|links| ThirdParties::new(holders, links));
+        let mut parties = self
+            .peers
+            .with_links(|links| ThirdParties::new(holders, links));
         let tell = |party| async move { (party, self.tell_party(party, database, commit).await) };
         let (mut answers, mut late_at) = (FuturesUnordered::new(), None);
         let mut further = parties.next_group();
@@ -80,13 +82,18 @@ impl Host {
     }
 
     /// Returns whether the party has heard.
-    async fn tell_party(&self, party: Party, database: DatabaseId, commit: Commit) -> bool {
+    async fn tell_party(
+        self: &Arc<Self>,
+        party: Party,
+        database: DatabaseId,
+        commit: Commit,
+    ) -> bool {
         let start = || {
             let queue = Arc::<Queue>::default();
-            (self.0.runtime).spawn(keep_telling(self.clone(), party, queue.clone()));
+            (self.node.runtime).spawn(keep_telling(self.clone(), party, queue.clone()));
             queue
         };
-        let queues = &self.0.level_five.prompt_notes.0;
+        let queues = &self.prompt_notes.0;
         let queue = queues.lock().entry(party).or_insert_with(start).clone();
         let mut has_heard = {
             let mut batch = queue.next.lock();
@@ -94,7 +101,7 @@ impl Host {
             batch.has_heard.subscribe()
         };
         queue.is_wanted.notify_one();
-        let is_down = || party == Party::Coordinator && !self.0.coordinator.is_reachable();
+        let is_down = || party == Party::Coordinator && !self.node.coordinator.is_reachable();
         let has_failed = || queue.has_failed.load(Ordering::Relaxed);
         if is_down() || has_failed() {
             match timeout(FAILED_PARTY_TIMEOUT, has_heard.changed()).await {
@@ -110,29 +117,34 @@ impl Host {
     async fn tell_coordinator_through(&self, node: NodeId, commits: &Commits) -> bool {
         let asking = timeout(
             THIRD_PARTY_TIMEOUT,
-            self.ask(node, Question::Note(commits.clone())),
+            self.peers.ask(node, Question::Note(commits.clone())),
         );
         matches!(asking.await, Ok(Response::Echo))
     }
 
     async fn tell_node(&self, node: NodeId, commits: &Commits) -> bool {
         let question = Question::Remember(commits.iter().map(|(&id, it)| (id, it.point)).collect());
-        let answer = timeout(THIRD_PARTY_TIMEOUT, self.ask(node, question)).await;
+        let answer = timeout(THIRD_PARTY_TIMEOUT, self.peers.ask(node, question)).await;
         matches!(answer, Ok(Response::Echo))
     }
 
     async fn tell_coordinator(&self, commits: &Commits) -> bool {
         let note_of = |commit: &Commit| NotedCommit {
-            unix_seconds: self.now().unix_seconds,
+            unix_seconds: self.node.now().unix_seconds,
             ..NotedCommit::from(*commit)
         };
         let notes = commits.iter().map(|(&id, it)| (id, note_of(it))).collect();
-        (self.0.coordinator.note_commits(self.me(), &notes).await).is_ok()
+        (self
+            .node
+            .coordinator
+            .note_commits(self.node.me(), &notes)
+            .await)
+            .is_ok()
     }
 }
 
 /// What a party has missed is repeated until it has heard, or has been removed from the cluster.
-async fn keep_telling(host: Host, party: Party, queue: Arc<Queue>) {
+async fn keep_telling(level_five: Arc<LevelFive>, party: Party, queue: Arc<Queue>) {
     loop {
         let (batch, began) = (std::mem::take(&mut *queue.next.lock()), Instant::now());
         if batch.commits.is_empty() {
@@ -141,21 +153,23 @@ async fn keep_telling(host: Host, party: Party, queue: Arc<Queue>) {
         }
         let has_heard = match party {
             Party::Node(node) | Party::CoordinatorThrough(node)
-                if !host.nodes().contains(&node) =>
+                if !level_five.node.nodes().contains(&node) =>
             {
                 continue;
             }
-            Party::Node(node) => host.tell_node(node, &batch.commits).await,
-            Party::Coordinator => host.tell_coordinator(&batch.commits).await,
+            Party::Node(node) => level_five.tell_node(node, &batch.commits).await,
+            Party::Coordinator => level_five.tell_coordinator(&batch.commits).await,
             Party::CoordinatorThrough(node) => {
-                host.tell_coordinator_through(node, &batch.commits).await
+                level_five
+                    .tell_coordinator_through(node, &batch.commits)
+                    .await
             }
         };
         let had_failed = queue.has_failed.swap(!has_heard, Ordering::Relaxed);
         if has_heard {
             batch.has_heard.send_replace(());
-            if party == Party::Coordinator && host.0.coordinator.is_etcd() {
-                sleep_until(began + host.note_interval()).await;
+            if party == Party::Coordinator && level_five.node.coordinator.is_etcd() {
+                sleep_until(began + level_five.commit_notes.note_interval()).await;
             }
             continue;
         }
@@ -170,7 +184,14 @@ async fn keep_telling(host: Host, party: Party, queue: Arc<Queue>) {
         }
         drop(batch.has_heard);
         // The next reply tries it afresh.
-        sleep_until(began + host.note_interval().min(TELL_AGAIN_AFTER)).await;
+        sleep_until(
+            began
+                + level_five
+                    .commit_notes
+                    .note_interval()
+                    .min(TELL_AGAIN_AFTER),
+        )
+        .await;
         _ = timeout(TELL_AGAIN_AFTER, queue.is_wanted.notified()).await;
     }
 }

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Instant;
 
 use candor_disk::DatabaseId;
@@ -13,8 +14,8 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
 
+use super::LevelFive;
 use super::commit_files::CommitFiles;
-use crate::Host;
 use crate::peers::Asker;
 use crate::wire::{Question, Response};
 
@@ -32,13 +33,13 @@ pub(super) struct SavedCommits {
     busy_since: Mutex<Option<Instant>>,
 }
 
-impl Host {
+impl LevelFive {
     pub(crate) fn save_commits(&self, commits: BTreeMap<DatabaseId, Lsn>, asker: Asker) {
         // Should the disk fail, this process still knows.
         for (&database, &commit) in &commits {
-            match self.find_route(database) {
+            match self.node.find_route(database) {
                 Some(route) => route.update(|it| it.note_confirmed(commit)),
-                None => return self.respond(asker, Response::Nothing),
+                None => return self.peers.respond(asker, Response::Nothing),
             }
         }
         self.ask_commit_files(Ask::Save(commits), asker);
@@ -49,10 +50,10 @@ impl Host {
     }
 
     fn ask_commit_files(&self, ask: Ask, asker: Asker) {
-        let queue = &self.0.level_five.saved_commits;
+        let queue = &self.saved_commits;
         let busy_since = *queue.busy_since.lock();
         if busy_since.is_some_and(|it| it.elapsed() >= THIRD_PARTY_DISK_TIMEOUT) {
-            return self.respond(asker, Response::Nothing);
+            return self.peers.respond(asker, Response::Nothing);
         }
         queue.waiting.lock().push((ask, asker));
         queue.has_come.notify_one();
@@ -60,17 +61,17 @@ impl Host {
 }
 
 /// One write covers all that has come meanwhile.
-pub(crate) async fn keep_answering(host: Host, folder: PathBuf) {
-    let (queue, mut has_failed) = (&host.0.level_five.saved_commits, false);
+pub(crate) async fn keep_answering(level_five: Arc<LevelFive>, folder: PathBuf) {
+    let (queue, mut has_failed) = (&level_five.saved_commits, false);
     let mut files = CommitFiles::new(folder);
-    tokio::spawn(take_room(host.clone()));
+    tokio::spawn(take_room(level_five.clone()));
     loop {
         let asked = std::mem::take(&mut *queue.waiting.lock());
         if asked.is_empty() {
             queue.has_come.notified().await;
             continue;
         }
-        let identify_folder = host.0.identify_folder.clone();
+        let identify_folder = level_five.node.identify_folder.clone();
         *queue.busy_since.lock() = Some(Instant::now());
         let working = spawn_blocking(move || {
             let saves = Vec::from_iter(asked.iter().filter_map(|(ask, _)| match ask {
@@ -101,17 +102,23 @@ pub(crate) async fn keep_answering(host: Host, folder: PathBuf) {
                 }
                 _ => Response::Nothing,
             };
-            host.respond(asker, response);
+            level_five.peers.respond(asker, response);
         }
     }
 }
 
 /// Writes both files once, so that they can still be overwritten when the disk is full.
-async fn take_room(host: Host) {
-    host.0.roster.await_admission().await;
-    _ = host.level_rises().wait_for(|()| host.level() > 0).await;
-    for _ in (0..2).filter(|_| host.level() < THREE_DISK_LEVEL) {
-        host.ask(host.me(), Question::Remember(BTreeMap::new()))
+async fn take_room(level_five: Arc<LevelFive>) {
+    level_five.node.roster.await_admission().await;
+    _ = level_five
+        .node
+        .level_rises()
+        .wait_for(|()| level_five.node.level() > 0)
+        .await;
+    for _ in (0..2).filter(|_| level_five.node.level() < THREE_DISK_LEVEL) {
+        level_five
+            .peers
+            .ask(level_five.node.me(), Question::Remember(BTreeMap::new()))
             .await;
     }
 }

@@ -1,5 +1,6 @@
 //! Takes an operator's questions and orders round a cut link, through a node that reaches both ends.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use candor_disk::DatabaseId;
@@ -7,10 +8,10 @@ use candor_replica::{Chore, MoveOrder, NodeId};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::host::CHORE_PATIENCE;
-use crate::peers::Asker;
+use super::Peers;
+use crate::peers::{Asker, CHORE_PATIENCE};
 use crate::wire::{Frame, Question, Response};
-use crate::{Host, NodeReport, archive};
+use crate::{NodeReport, archive};
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 const SENDING_TIMEOUT: Duration = Duration::from_secs(1);
@@ -43,16 +44,16 @@ impl Order {
     }
 }
 
-impl Host {
+impl Peers {
     /// It may be lost, so the caller repeats it until it shows.
-    pub(crate) fn send_order(&self, active: NodeId, database: DatabaseId, order: Order) {
+    pub(crate) fn send_order(self: &Arc<Self>, active: NodeId, database: DatabaseId, order: Order) {
         if self.is_up(active) {
             self.send(active, order.into_frame(database));
             return;
         }
-        let (host, passed) = (self.clone(), Passed::Order(database, order));
-        self.0.runtime.spawn(async move {
-            _ = timeout(SENDING_TIMEOUT, host.ask_through_others(active, passed)).await;
+        let (peers, passed) = (self.clone(), Passed::Order(database, order));
+        self.node.runtime.spawn(async move {
+            _ = timeout(SENDING_TIMEOUT, peers.ask_through_others(active, passed)).await;
         });
     }
 
@@ -83,7 +84,7 @@ impl Host {
         database: DatabaseId,
         chore: Chore,
     ) -> Response {
-        match node == self.me() || self.is_up(node) {
+        match node == self.node.me() || self.is_up(node) {
             true => self.ask(node, Question::Chore(database, chore)).await,
             false => {
                 self.ask_through_others(node, Passed::Chore(database, chore))
@@ -94,9 +95,9 @@ impl Host {
 
     /// For a node whose link is down. The caller bounds the wait.
     pub(crate) async fn ask_through_others(&self, node: NodeId, passed: Passed) -> Response {
-        let mut others = self.nodes().to_vec();
-        others.retain(|&it| it != self.me() && self.is_up(it));
-        others.sort_by_key(|&it| self.0.health.is_suspect(it));
+        let mut others = self.node.nodes().to_vec();
+        others.retain(|&it| it != self.node.me() && self.is_up(it));
+        others.sort_by_key(|&it| self.node.health.is_suspect(it));
         for through in others.into_iter().take(MAX_NODES_TRIED) {
             match self.ask_through(through, node, passed.clone()).await {
                 Response::Nothing => {}
@@ -110,7 +111,7 @@ impl Host {
         self.ask(through, Question::Pass(node, passed)).await
     }
 
-    pub(crate) fn pass_on(&self, to: NodeId, passed: Passed, asker: Asker) {
+    pub(crate) fn pass_on(self: &Arc<Self>, to: NodeId, passed: Passed, asker: Asker) {
         let (question, limit) = match passed {
             Passed::Report => (Question::Report, REPORT_TIMEOUT),
             Passed::Archive(ask) => (Question::Archive(ask), archive::ORDER_TIMEOUT),
@@ -123,10 +124,10 @@ impl Host {
                 return self.respond(asker, response);
             }
         };
-        let host = self.clone();
-        self.0.runtime.spawn(async move {
-            let response = timeout(limit, host.ask(to, question)).await;
-            host.respond(asker, response.unwrap_or(Response::Nothing));
+        let peers = self.clone();
+        self.node.runtime.spawn(async move {
+            let response = timeout(limit, peers.ask(to, question)).await;
+            peers.respond(asker, response.unwrap_or(Response::Nothing));
         });
     }
 }

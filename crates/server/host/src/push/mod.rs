@@ -21,6 +21,7 @@ mod lookouts;
 #[cfg(test)]
 pub(crate) mod tests;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use candor_disk::DatabaseId;
@@ -29,7 +30,9 @@ use candor_replica::NodeId;
 use candor_store::Epoch;
 use serde::{Deserialize, Serialize};
 
-use crate::Host;
+use crate::copies::Copies;
+use crate::peers::Peers;
+use crate::router::Calls;
 use crate::router::{AlwaysWaiting, SharedRoute};
 use crate::wire::Frame;
 pub(crate) use debts::{Debt, Debts};
@@ -53,26 +56,26 @@ pub(crate) enum Word {
 
 /// One session's means of hearing that its account may have changed.
 pub struct Lookout {
-    host: Host,
+    calls: Arc<Calls>,
     database: DatabaseId,
     bell: Bell,
 }
 
 impl Lookout {
-    /// Like [`Host::call`], for a query about the account. It may have to wait for its turn.
+    /// Like [`Accounts::call`](crate::Accounts::call), for a query about the account. It may have to wait for its turn.
     pub async fn call(&mut self, request: Request) -> Result<Reply, Refusal> {
-        let (host, account, mut detours) = (&self.host, &request.account, 0);
+        let (calls, account, mut detours) = (&self.calls, &request.account, 0);
         loop {
             // Hints come from the database that answers.
-            let (database, caller) = (host.database_of(account), &mut AlwaysWaiting);
+            let (database, caller) = (calls.database_of(account), &mut AlwaysWaiting);
             if std::mem::replace(&mut self.database, database) != database {
-                self.bell = host.route(database).lookouts.bell(account.key());
+                self.bell = calls.node.route(database).lookouts.bell(account.key());
             }
             let result = self
                 .bell
-                .read(host.drive_call(database, &request, true, caller))
+                .read(calls.drive_call(database, &request, true, caller))
                 .await;
-            if let Some(result) = host.unless_moved(account, database, result) {
+            if let Some(result) = calls.unless_moved(account, database, result) {
                 return result;
             }
             crate::slots::pause_before_detour(&mut detours).await?;
@@ -85,43 +88,29 @@ impl Lookout {
     }
 }
 
-impl Host {
-    pub fn lookout(&self, account: &Address) -> Lookout {
-        let database = self.database_of(account);
-        Lookout {
-            bell: self.route(database).lookouts.bell(account.key()),
-            host: self.clone(),
-            database,
-        }
-    }
-
-    /// The interests that this node's active copies hold.
-    pub fn interests(&self) -> usize {
-        self.0.copies.values().map(|copy| copy.interests()).sum()
-    }
-
+impl Peers {
     pub(crate) fn tell(&self, recipient: Recipient, word: Word) {
         let Recipient { node, hop } = recipient;
-        if hop == self.me() {
+        if hop == self.node.me() {
             self.hear(hop, node, word);
         } else if !self.send(hop, Frame::Word(node, word)) && self.is_up(hop) {
             // If the link is down instead, the other end finds that out by itself.
-            self.0.debts.owe(hop, Debt::Hints);
+            self.debts.owe(hop, Debt::Hints);
         }
     }
 
     pub(crate) fn tell_everyone(&self, word: Word) {
-        for &node in self.nodes().iter() {
+        for &node in self.node.nodes().iter() {
             self.tell(Recipient::direct(node), word);
         }
     }
 
     pub(crate) fn hear(&self, from: NodeId, to: NodeId, word: Word) {
-        if to != self.me() {
+        if to != self.node.me() {
             return self.tell(Recipient::direct(to), word);
         }
         let on_route = |database: DatabaseId, act: &dyn Fn(&SharedRoute)| {
-            self.find_route(database).into_iter().for_each(act);
+            self.node.find_route(database).into_iter().for_each(act);
         };
         match word {
             Word::Hint(database, account) => on_route(database, &|it| it.lookouts.hint(account)),
@@ -136,31 +125,49 @@ impl Host {
     }
 
     pub(crate) fn doubt_hints_from(&self, node: NodeId) {
-        for route in self.0.routes.values() {
+        for route in self.node.routes.values() {
             route.lookouts.doubt_hop(node);
         }
-        self.0.debts.pass_on_doubt(node);
+        self.debts.pass_on_doubt(node);
+    }
+}
+
+impl Copies {
+    /// The interests that this node's active copies hold.
+    pub fn interests(&self) -> usize {
+        self.values().map(|copy| copy.interests()).sum()
     }
 
     /// For a node that may have missed a failover.
     pub(crate) fn tell_epochs(&self, node: NodeId) {
-        for word in self.0.copies.values().filter_map(|copy| copy.epoch_word()) {
-            self.tell(Recipient::direct(node), word);
+        for word in self.values().filter_map(|copy| copy.epoch_word()) {
+            self.peers.tell(Recipient::direct(node), word);
         }
     }
 }
 
-pub(crate) async fn settle_debts(host: Host) {
+impl Calls {
+    pub fn lookout(self: &Arc<Self>, account: &Address) -> Lookout {
+        let database = self.database_of(account);
+        Lookout {
+            bell: self.node.route(database).lookouts.bell(account.key()),
+            calls: self.clone(),
+            database,
+        }
+    }
+}
+
+pub(crate) async fn settle_debts(copies: Arc<Copies>) {
     loop {
-        for (node, debt) in host.0.debts.take().await {
+        for (node, debt) in copies.peers.debts.take().await {
             match debt {
                 Debt::Hints => {
-                    host.tell(Recipient::direct(node), Word::Missed);
-                    host.tell_epochs(node);
+                    copies.peers.tell(Recipient::direct(node), Word::Missed);
+                    copies.tell_epochs(node);
                 }
                 Debt::Responses => {
-                    if !host.send(node, Frame::ResponsesLost) && host.is_up(node) {
-                        host.0.debts.owe(node, debt);
+                    if !copies.peers.send(node, Frame::ResponsesLost) && copies.peers.is_up(node) {
+                        copies.peers.debts.owe(node, debt);
                     }
                 }
             }

@@ -27,11 +27,14 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::copies::Copies;
 use crate::copy::HostedCopy;
+use crate::node_state::NodeState;
 use crate::peers::Asker;
+use crate::peers::Peers;
+use crate::safeguards::OrderNotes;
 use crate::safeguards::{FindUndone, RestoredCopy};
 use crate::wire::{Question, Response};
-use crate::{Host, lifecycle};
 use remote::RemoteDisk;
 use staging::{Order, Outcome, Staging};
 
@@ -43,6 +46,15 @@ const STAGE_TIMEOUT: Duration = Duration::from_secs(5);
 const FIRST_RETRY: Duration = Duration::from_millis(500);
 /// A damaged archive is read again no more often than this.
 const LAST_RETRY: Duration = Duration::from_secs(600);
+
+/// Restores this node's copies from an archive, if it was started with a plan.
+pub(crate) struct Restores {
+    pub node: Arc<NodeState>,
+    pub peers: Arc<Peers>,
+    pub copies: Arc<Copies>,
+    pub order_notes: Arc<OrderNotes>,
+    pub restoring: Option<Arc<Restoring>>,
+}
 
 /// The copies that a restore has just written, and that nobody has opened yet.
 pub struct NewCopies<'a> {
@@ -148,13 +160,13 @@ impl Restoring {
     }
 
     /// Returns once the copy may be opened.
-    pub async fn await_copy(self: &Arc<Self>, host: &Host, copy: &HostedCopy) {
+    pub async fn await_copy(self: &Arc<Self>, restores: &Arc<Restores>, copy: &HostedCopy) {
         let id = copy.id;
         if !self.unfinished.lock().contains(&id) {
             return;
         }
         let mut retry = FIRST_RETRY;
-        while let Err(failure) = self.obtain(host, copy).await {
+        while let Err(failure) = self.obtain(restores, copy).await {
             tracing::warn!("database {id}: its restore failed, and is tried again: {failure}");
             copy.close(format!("its restore failed, and is tried again: {failure}"));
             retry = match failure {
@@ -172,22 +184,27 @@ impl Restoring {
         self.blocking(move |it| it.note_finished(id)).await;
     }
 
-    async fn obtain(self: &Arc<Self>, host: &Host, copy: &HostedCopy) -> Result<(), Failure> {
+    async fn obtain(
+        self: &Arc<Self>,
+        restores: &Arc<Restores>,
+        copy: &HostedCopy,
+    ) -> Result<(), Failure> {
         let id = copy.id;
         if !self.blocking(move |it| it.staging.expect(id)).await? {
             return Ok(());
         }
-        let nodes = host.layout().copies(id);
-        let others = Vec::from_iter(nodes.iter().copied().filter(|&it| it != host.me()));
+        let nodes = restores.node.layout().copies(id);
+        let others = Vec::from_iter(nodes.iter().copied().filter(|&it| it != restores.node.me()));
         let mut shown = String::new();
         loop {
-            let stages = join_all(others.iter().map(|&it| host.restore_stage(it, id))).await;
+            let stages = join_all(others.iter().map(|&it| restores.restore_stage(it, id))).await;
             // The restore may have ended long ago, and the other copies have moved since.
-            let later = host
+            let later = restores
+                .node
                 .copies(id)
                 .into_iter()
-                .filter(|it| !nodes.contains(it) && *it != host.me());
-            let later = join_all(later.map(|it| host.restore_stage(it, id))).await;
+                .filter(|it| !nodes.contains(it) && *it != restores.node.me());
+            let later = join_all(later.map(|it| restores.restore_stage(it, id))).await;
             if stages
                 .iter()
                 .chain(&later)
@@ -205,8 +222,8 @@ impl Restoring {
                 copy.close(state.clone());
                 shown = state;
             }
-            if unready.is_none() && nodes[0] == host.me() {
-                self.lead(host, id, nodes).await?;
+            if unready.is_none() && nodes[0] == restores.node.me() {
+                self.lead(restores, id, nodes).await?;
                 break;
             }
             sleep(LOOK_EVERY).await;
@@ -216,13 +233,13 @@ impl Restoring {
 
     async fn lead(
         self: &Arc<Self>,
-        host: &Host,
+        restores: &Arc<Restores>,
         id: DatabaseId,
         nodes: Vec<NodeId>,
     ) -> Result<(), Failure> {
-        let (turn, host) = (self.turns.acquire().await, host.clone());
+        let (turn, restores) = (self.turns.acquire().await, restores.clone());
         let began = Instant::now();
-        let written = self.blocking(move |it| it.write_copies(&host, id, &nodes));
+        let written = self.blocking(move |it| it.write_copies(&restores, id, &nodes));
         let report = written.await?;
         drop(turn);
         let seconds = began.elapsed().as_secs_f32();
@@ -238,7 +255,7 @@ impl Restoring {
     /// Returns the lines of a report.
     fn write_copies(
         &self,
-        host: &Host,
+        restores: &Arc<Restores>,
         id: DatabaseId,
         nodes: &[NodeId],
     ) -> Result<Vec<String>, Failure> {
@@ -249,15 +266,16 @@ impl Restoring {
             chosen.inspect(|it| it.set_bounds(source.bounds.clone()))
         });
         let history = self.runtime.block_on(history)?;
-        history.reserve_timelines_for(host.layout().cluster_id, LIFT_STEP_SECONDS);
+        history.reserve_timelines_for(restores.node.layout().cluster_id, LIFT_STEP_SECONDS);
         let attempt = crate::random();
-        let begin = |&node| RemoteDisk::begin(host, node, id, attempt);
+        let begin = |&node| RemoteDisk::begin(&restores.peers, node, id, attempt);
         let copies = nodes.iter().map(begin).collect::<io::Result<Vec<_>>>()?;
         let disks = Vec::from_iter(copies.iter().map(|it| it as &dyn Disk));
-        let archived = (host.0.storage_secret).identity_in(history.description().cluster_id, id);
-        let config = lifecycle::store_config(host, id);
+        let archived =
+            (restores.node.storage_secret).identity_in(history.description().cluster_id, id);
+        let config = restores.node.store_config(id);
         let restore = history.restore(archived, source.at, source.accepts_loss, config, &disks);
-        let (report, mut undone) = if source.left_empty.contains(&id) {
+        let (mut report, mut undone) = if source.left_empty.contains(&id) {
             self.runtime.block_on(history.leave_empty(config, &disks))?;
             let why = "it is empty, since the archive has nothing of it for that time";
             (vec![why.to_owned()], Safeguards::unknown_holds())
@@ -288,6 +306,11 @@ impl Restoring {
                 found.orders,
             )
         };
+        if id == crate::KEEPER_OF_LIMITS {
+            let (limits, lost) = (self.runtime).block_on(crate::archived_domain_limits(history))?;
+            undone.domain_limits = limits;
+            report.extend(lost);
+        }
         if !source.has_every_order {
             undone.dropped = Safeguards::unknown().dropped;
         }
@@ -295,9 +318,14 @@ impl Restoring {
             ValidityMarks::after_restore(&self.runtime.block_on(history.validity_notes())?);
         // Before the seals, so that the database never serves without them.
         let note = || {
-            host.0
+            restores
+                .node
                 .runtime
-                .block_on(host.note_restore(id, undone.clone(), validities))
+                .block_on(
+                    restores
+                        .order_notes
+                        .note_restore(id, undone.clone(), validities),
+                )
         };
         while let Err(error) = note() {
             tracing::warn!("database {id}: its restore waits for the coordinator: {error}");
@@ -311,12 +339,19 @@ impl Restoring {
         Ok(report)
     }
 
-    fn obey(&self, host: &Host, id: DatabaseId, attempt: u64, order: Order) -> io::Result<Outcome> {
+    fn obey(
+        &self,
+        restores: &Arc<Restores>,
+        id: DatabaseId,
+        attempt: u64,
+        order: Order,
+    ) -> io::Result<Outcome> {
         if let Order::Seal = order
             && let Some(undone) = self.staging.take_undone(id, attempt)
         {
             let undone = serde_json::from_slice(&undone)?;
-            self.runtime.block_on(host.keep_restore(id, undone))?;
+            self.runtime
+                .block_on(restores.order_notes.keep_restore(id, undone))?;
         }
         self.staging.obey(id, attempt, order)
     }
@@ -333,9 +368,9 @@ impl Restoring {
     }
 }
 
-impl Host {
+impl Restores {
     async fn restore_stage(&self, node: NodeId, id: DatabaseId) -> Option<Stage> {
-        let question = self.ask(node, Question::Restore(id, Ask::Stage));
+        let question = self.peers.ask(node, Question::Restore(id, Ask::Stage));
         match timeout(STAGE_TIMEOUT, question).await {
             Ok(Response::Restore(Told::Stage(stage))) => Some(stage),
             _ => None,
@@ -343,29 +378,30 @@ impl Host {
     }
 
     fn own_restore_stage(&self, id: DatabaseId) -> Option<Stage> {
-        if (self.0.restoring.as_ref()).is_some_and(|it| it.staging.expects(id)) {
+        if (self.restoring.as_ref()).is_some_and(|it| it.staging.expects(id)) {
             return Some(Stage::Waiting);
         }
-        let end = (self.0.copies.get(&id)?).inspect(|it| it.replica().store().end());
+        let end = (self.copies.get(&id)?).inspect(|it| it.replica().store().end());
         Some(match end.ok()? == LogPoint::GENESIS {
             true => Stage::Unplanned,
             false => Stage::InPlace,
         })
     }
 
-    pub(crate) fn answer_about_restore(&self, id: DatabaseId, ask: Ask, asker: Asker) {
-        match (ask, self.0.restoring.clone()) {
+    pub(crate) fn answer_about_restore(self: &Arc<Self>, id: DatabaseId, ask: Ask, asker: Asker) {
+        match (ask, self.restoring.clone()) {
             (Ask::Stage, _) => {
                 let told = self.own_restore_stage(id).map(Told::Stage);
-                self.respond(asker, told.map_or(Response::Nothing, Response::Restore));
+                self.peers
+                    .respond(asker, told.map_or(Response::Nothing, Response::Restore));
             }
-            (Ask::Order(..), None) => self.respond(asker, Response::Nothing),
+            (Ask::Order(..), None) => self.peers.respond(asker, Response::Nothing),
             (Ask::Order(attempt, order), Some(restoring)) => {
-                let host = self.clone();
+                let restores = self.clone();
                 restoring.runtime.clone().spawn_blocking(move || {
-                    let done = restoring.obey(&host, id, attempt, order);
+                    let done = restoring.obey(&restores, id, attempt, order);
                     let told = Told::Done(done.map_err(|error| error.to_string()));
-                    host.respond(asker, Response::Restore(told));
+                    restores.peers.respond(asker, Response::Restore(told));
                 });
             }
         }

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 
 use super::staging::{MAX_PIECE_BYTES, Order, Outcome};
 use super::{Ask, Told};
-use crate::Host;
+use crate::peers::Peers;
 use crate::wire::{Question, Response};
 
 const ORDER_TIMEOUT: Duration = Duration::from_secs(120);
@@ -23,7 +23,7 @@ type Answer = Receiver<io::Result<Outcome>>;
 
 /// A write returns before it is done. If it fails, a later call does, at the latest [`Self::seal`].
 pub(super) struct RemoteDisk {
-    host: Host,
+    peers: Arc<Peers>,
     node: NodeId,
     database: DatabaseId,
     attempt: u64,
@@ -32,13 +32,13 @@ pub(super) struct RemoteDisk {
 
 impl RemoteDisk {
     pub fn begin(
-        host: &Host,
+        peers: &Arc<Peers>,
         node: NodeId,
         database: DatabaseId,
         attempt: u64,
     ) -> io::Result<Self> {
         let disk = Self {
-            host: host.clone(),
+            peers: peers.clone(),
             node,
             database,
             attempt,
@@ -58,9 +58,9 @@ impl RemoteDisk {
 
     fn send(&self, order: Order) -> Answer {
         let question = Question::Restore(self.database, Ask::Order(self.attempt, order));
-        let (host, node, (sender, answer)) = (self.host.clone(), self.node, channel());
-        self.host.0.runtime.spawn(async move {
-            let done = match tokio::time::timeout(ORDER_TIMEOUT, host.ask(node, question)).await {
+        let (peers, node, (sender, answer)) = (self.peers.clone(), self.node, channel());
+        self.peers.node.runtime.spawn(async move {
+            let done = match tokio::time::timeout(ORDER_TIMEOUT, peers.ask(node, question)).await {
                 Ok(Response::Restore(Told::Done(done))) => done,
                 _ => Err("it does not answer".to_owned()),
             };

@@ -9,11 +9,20 @@ use candor_router::{Event, WITNESS_TIMEOUT};
 use futures_util::future::{Either, select};
 use tokio::time::timeout;
 
-use crate::Host;
+use super::Calls;
+use crate::copies::Copies;
 use crate::push::Interest;
 use crate::wire::{Question, Response};
 
-impl Host {
+impl Copies {
+    pub(crate) fn tell_witness(&self, database: DatabaseId) -> Response {
+        let copy = self.get(&database);
+        let witness = copy.and_then(|copy| copy.inspect(|it| it.replica().witness()).ok()?);
+        witness.map_or(Response::Nothing, Response::Witness)
+    }
+}
+
+impl Calls {
     /// `None` if the answer came without a proof, and `acker` gave none in time.
     pub(crate) async fn read_witnessed(
         &self,
@@ -22,8 +31,11 @@ impl Host {
         call: Box<Call>,
         interest: Option<Interest>,
     ) -> Option<Event> {
-        let reading = pin!(self.ask(active, Question::UnprovenCall(database, call, interest)));
-        let mut witnessing = pin!(self.ask(acker, Question::Witness(database)));
+        let reading = pin!(
+            self.peers
+                .ask(active, Question::UnprovenCall(database, call, interest))
+        );
+        let mut witnessing = pin!(self.peers.ask(acker, Question::Witness(database)));
         let (response, word) = match select(reading, witnessing.as_mut()).await {
             Either::Left((response, _)) => (response, None),
             Either::Right((word, reading)) => (reading.await, Some(word)),
@@ -38,14 +50,10 @@ impl Host {
         if matches!(word, Some(Response::Witness(it)) if witnesses.include(it)) {
             return Some(Event::Answer(*result));
         }
-        self.route(database).update(|it| it.witness_failed(acker));
+        self.node
+            .route(database)
+            .update(|it| it.witness_failed(acker));
         None
-    }
-
-    pub(crate) fn tell_witness(&self, database: DatabaseId) -> Response {
-        let copy = self.0.copies.get(&database);
-        let witness = copy.and_then(|copy| copy.inspect(|it| it.replica().witness()).ok()?);
-        witness.map_or(Response::Nothing, Response::Witness)
     }
 }
 

@@ -8,6 +8,7 @@
 //! | It never was, the database is in doubt, and no node has a restore's notes | Any order |
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use candor_cluster::{Safeguards, sleep_aligned};
@@ -15,9 +16,11 @@ use candor_disk::DatabaseId;
 use candor_mail::{Address, CommitPoint, Operation, Query, Refusal, Request};
 use futures_util::future::join_all;
 
+use super::OrderNotes;
 use super::SAFEGUARDS_LEVEL;
-use crate::Host;
+use crate::copies::Copies;
 use crate::router::AlwaysWaiting;
+use crate::router::Calls;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
@@ -27,7 +30,23 @@ pub(super) fn unavailable(_: impl std::error::Error) -> Refusal {
     Refusal::Unavailable
 }
 
-impl Host {
+impl Copies {
+    /// The wanted databases that are active on this node.
+    pub(super) fn actives_among(
+        &self,
+        is_wanted: impl Fn(DatabaseId) -> bool,
+    ) -> impl Iterator<Item = DatabaseId> {
+        self.iter().filter_map(move |(&id, copy)| {
+            let is_active = || {
+                copy.inspect(|it| it.replica().serving().is_some())
+                    .unwrap_or(false)
+            };
+            (is_wanted(id) && is_active()).then_some(id)
+        })
+    }
+}
+
+impl Calls {
     /// All that the database has confirmed lies before this.
     pub async fn present_commit(&self, database: DatabaseId) -> Result<CommitPoint, Refusal> {
         let request = Request {
@@ -41,7 +60,9 @@ impl Host {
             .await?
             .committed)
     }
+}
 
+impl OrderNotes {
     /// For a database in doubt.
     pub(super) async fn saved_safeguards(
         &self,
@@ -61,9 +82,10 @@ impl Host {
     /// What a database in doubt may lack, if neither the coordinator nor this node has a record.
     /// `None` if a restore must have left one, which another node may still bring.
     fn lacking_without_record(&self) -> Option<Safeguards> {
-        match self.0.coordinator.has_forgotten() {
+        match self.node.coordinator.has_forgotten() {
             true => Some(Safeguards::unknown()),
             false => self
+                .node
                 .has_seen_level_below(SAFEGUARDS_LEVEL)
                 .then(Safeguards::unknown_holds),
         }
@@ -73,6 +95,7 @@ impl Host {
     pub async fn renew_all_safeguards(&self) {
         if self.can_renew_safeguards() {
             let renewals = self
+                .node
                 .layout()
                 .database_ids()
                 .map(|id| self.renew_safeguards(id));
@@ -80,27 +103,14 @@ impl Host {
         }
     }
 
-    /// The wanted databases that are active on this node.
-    pub(super) fn actives_among(
-        &self,
-        is_wanted: impl Fn(DatabaseId) -> bool,
-    ) -> impl Iterator<Item = DatabaseId> {
-        self.0.copies.iter().filter_map(move |(&id, copy)| {
-            let is_active = || {
-                copy.inspect(|it| it.replica().serving().is_some())
-                    .unwrap_or(false)
-            };
-            (is_wanted(id) && is_active()).then_some(id)
-        })
-    }
-
     fn can_renew_safeguards(&self) -> bool {
-        self.level() >= SAFEGUARDS_LEVEL && self.0.coordinator.is_reachable()
+        self.node.has_served_level() && self.node.coordinator.is_reachable()
     }
 
-    async fn renew_safeguards(&self, database: DatabaseId) -> Result<(), Refusal> {
-        let coordinator = &self.0.coordinator;
+    pub(super) async fn renew_safeguards(&self, database: DatabaseId) -> Result<(), Refusal> {
+        let coordinator = &self.node.coordinator;
         let run = coordinator.present_run().await.map_err(unavailable)?;
+        let first_run = *self.notes.first_run.get_or_init(|| run);
         let noted = coordinator
             .safeguards(database)
             .await
@@ -110,19 +120,20 @@ impl Host {
         }
         let mut lacking = Safeguards::default();
         if !noted.is_remembered_in(run)
-            && self.are_accounts_in_doubt(database).await?
+            && self.calls.are_accounts_in_doubt(database).await?
             && let (_, false) = self.safeguards_with_restore(database).await?
         {
             lacking = self
                 .lacking_without_record()
                 .ok_or(Refusal::AccountsInDoubt)?;
         }
-        let CommitPoint { epoch, position } = self.present_commit(database).await?;
-        lacking.dropped.push((epoch, position));
-        let renew = |noted: &mut Safeguards| {
-            noted.merge(&lacking);
-            noted.complete_during = Some(run);
-        };
+        if noted.may_have_gone_back(first_run, run, coordinator.has_forgotten()) {
+            lacking.forgotten_validities = self
+                .bound_forgotten_validities(database, noted.forgotten_validities)
+                .await?;
+        }
+        let CommitPoint { epoch, position } = self.calls.present_commit(database).await?;
+        let renew = |noted: &mut Safeguards| noted.renew(run, (epoch, position), &lacking);
         coordinator
             .change_safeguards(database, renew)
             .await
@@ -131,16 +142,23 @@ impl Host {
 }
 
 /// Each node does it for the databases that are active there.
-pub(super) async fn keep_renewing(host: &Host) {
+pub(super) async fn keep_renewing(order_notes: &Arc<OrderNotes>) {
     let mut renewed = BTreeMap::new();
     loop {
         sleep_aligned(LOOK_EVERY).await;
-        let run = host.0.coordinator.last_seen_run();
-        let Some(run) = run.filter(|_| host.can_renew_safeguards()) else {
+        let run = order_notes.node.coordinator.last_seen_run();
+        if let Some(run) = run {
+            order_notes.notes.first_run.get_or_init(|| run);
+        }
+        let Some(run) = run.filter(|_| order_notes.can_renew_safeguards()) else {
             continue;
         };
-        let due = Vec::from_iter(host.actives_among(|id| renewed.get(&id) != Some(&run)));
-        let outcomes = join_all(due.iter().map(|&id| host.renew_safeguards(id))).await;
+        let due = Vec::from_iter(
+            order_notes
+                .copies
+                .actives_among(|id| renewed.get(&id) != Some(&run)),
+        );
+        let outcomes = join_all(due.iter().map(|&id| order_notes.renew_safeguards(id))).await;
         if outcomes.iter().any(Result::is_err) {
             tokio::time::sleep(RETRY_PAUSE).await;
         }

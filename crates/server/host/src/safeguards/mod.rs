@@ -1,10 +1,11 @@
 //! Finds the orders that a forcing or a restore has undone, among those that lock somebody out or
-//! hold mail: journal/safeguards.md.
+//! hold mail: journal/safeguards.md. This gathers the facts, and `candor_cluster`'s `order_rules` decides.
 
 mod asking;
 mod completeness;
 mod disputed_names;
 mod files;
+mod forgetting;
 mod holds;
 mod noting;
 mod opening;
@@ -13,9 +14,9 @@ mod saving_first;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use candor_cluster::{Safeguard, SafeguardNote, Safeguards};
+use candor_cluster::{Commit, LoginTarget, Safeguards, UnbrokenRun};
 use candor_disk::DatabaseId;
 use candor_mail::{
     Address, Answer, CommitPoint, Incarnation, Operation, Query, Refusal, UndoneHolds,
@@ -23,16 +24,32 @@ use candor_mail::{
 use candor_store::Epoch;
 use tokio::sync::{Mutex, Semaphore, watch};
 
-use crate::Host;
+use crate::commit_notes::CommitNotes;
+use crate::copies::Copies;
+use crate::node_state::NodeState;
+use crate::peers::Peers;
+use crate::router::Calls;
 pub(crate) use asking::Ask;
 pub use files::NotesFile;
 pub(crate) use noting::safeguard_of;
+pub use opening::undone_by_restore_in;
 pub use restored::{FindUndone, RestoredCopy, UndoneOrders};
+pub use saving_first::SavedOrder;
 
-/// From this level on, every node notes the orders that it takes.
+/// Data of a lower level has orders that were never noted.
 pub const SAFEGUARDS_LEVEL: u64 = 5;
 
 pub type NotesByDatabase = BTreeMap<DatabaseId, Safeguards>;
+
+/// Notes the orders that lock somebody out or hold mail, and finds those that were undone.
+pub struct OrderNotes {
+    pub(crate) node: Arc<NodeState>,
+    pub(crate) peers: Arc<Peers>,
+    pub(crate) copies: Arc<Copies>,
+    pub(crate) calls: Arc<Calls>,
+    pub(crate) commit_notes: Arc<CommitNotes>,
+    pub(crate) notes: Notes,
+}
 
 pub(crate) struct Notes {
     data_folder: PathBuf,
@@ -40,6 +57,10 @@ pub(crate) struct Notes {
     unsaved: watch::Sender<NotesByDatabase>,
     /// What [`NotesFile::Unsaved`] holds. `None` until it has been read.
     on_disk: Mutex<Option<NotesByDatabase>>,
+    /// Each with the count of removals before it. See [`candor_cluster::KeptOrders`].
+    first_commits: parking_lot::Mutex<BTreeMap<DatabaseId, (Commit, usize)>>,
+    /// The coordinator's, as this process first saw it.
+    first_run: OnceLock<UnbrokenRun>,
     /// Held while [`NotesFile::UndoneByRestore`] is changed.
     changing_undone: Mutex<()>,
     /// One for each order between its saving and its end.
@@ -54,6 +75,8 @@ impl Notes {
             data_folder: data_folder.into(),
             unsaved: Default::default(),
             on_disk: Default::default(),
+            first_commits: Default::default(),
+            first_run: Default::default(),
             changing_undone: Default::default(),
             turns: Arc::new(Semaphore::new(saving_first::MAX_ORDERS_AT_ONCE)),
             disputes: Default::default(),
@@ -62,23 +85,46 @@ impl Notes {
     }
 }
 
-pub(crate) async fn keep(host: Host) {
+pub(crate) async fn keep(order_notes: Arc<OrderNotes>) {
     tokio::join!(
-        noting::keep_saving(&host),
-        noting::keep_on_disk(&host),
-        completeness::keep_renewing(&host),
-        restored::keep_until_confirmed(&host),
-        holds::keep_telling(&host),
-        disputed_names::keep_logging(&host),
+        noting::keep_saving(&order_notes),
+        noting::keep_on_disk(&order_notes),
+        saving_first::learn_first_commits(&order_notes),
+        completeness::keep_renewing(&order_notes),
+        restored::keep_until_confirmed(&order_notes),
+        holds::keep_telling(&order_notes),
+        disputed_names::keep_logging(&order_notes),
     );
 }
 
-impl Host {
+impl NodeState {
+    /// Whether it has ever been forced or restored, as of this node's last call to it.
+    pub fn has_gone_back(&self, database: DatabaseId) -> bool {
+        self.last_epoch(database).starts_timeline(Epoch(0))
+    }
+
+    fn last_epoch(&self, database: DatabaseId) -> Epoch {
+        self.route(database)
+            .read(|it| it.epoch().max(it.confirmed().epoch))
+    }
+}
+
+impl Calls {
+    pub async fn are_accounts_in_doubt(&self, database: DatabaseId) -> Result<bool, Refusal> {
+        let query = Operation::Query(Query::AccountsConfirmed);
+        match self.ask_database(database, query).await {
+            Err(Refusal::AccountsInDoubt) => Ok(true),
+            answer => answer.map(|_| false),
+        }
+    }
+}
+
+impl OrderNotes {
     /// With those that no login needs to know of, since all wait.
     pub async fn all_undone_safeguards(&self, database: DatabaseId) -> Result<Safeguards, Refusal> {
         let mut undone = self.undone_safeguards(database).await?;
         if undone.further_parts > 0 {
-            let further = self.0.coordinator.further_notes(database).await;
+            let further = self.node.coordinator.further_notes(database).await;
             undone
                 .notes
                 .extend(further.map_err(completeness::unavailable)?);
@@ -97,19 +143,24 @@ impl Host {
     async fn missing_from_log(
         &self,
         database: DatabaseId,
-        mut noted: Safeguards,
+        noted: Safeguards,
     ) -> Result<Safeguards, Refusal> {
-        // The forcing has made notes of those that it may have undone.
-        noted.begun.clear();
-        let point = |&(epoch, position): &_| CommitPoint { epoch, position };
-        let commits = (noted.notes.iter().map(|it| &it.commit)).chain(&noted.dropped);
-        let query = Operation::Query(Query::MissingCommits(commits.map(point).collect()));
-        let Answer::MissingCommits(missing) = self.ask_database(database, query).await? else {
+        let point = |(epoch, position)| CommitPoint { epoch, position };
+        let query = Operation::Query(Query::MissingCommits(noted.commits().map(point).collect()));
+        let Answer::MissingCommits(missing) = self.calls.ask_database(database, query).await?
+        else {
             return Err(Refusal::Unavailable);
         };
-        (noted.notes).retain(|it| !it.is_lifted && missing.contains(&point(&it.commit)));
-        noted.dropped.retain(|it| missing.contains(&point(it)));
-        Ok(noted)
+        Ok(noted.undone(|it| missing.contains(&point(it))))
+    }
+
+    /// The undone orders, until the accounts are confirmed.
+    pub async fn unconfirmed_orders(&self, database: DatabaseId) -> Result<Safeguards, Refusal> {
+        if !self.node.has_gone_back(database) || !self.calls.are_accounts_in_doubt(database).await?
+        {
+            return Ok(Safeguards::default());
+        }
+        self.undone_safeguards(database).await
     }
 
     /// Refuses while the address may lack an order that locked somebody out of it. `incarnation` is
@@ -119,45 +170,19 @@ impl Host {
         address: &Address,
         incarnation: Option<Incarnation>,
     ) -> Result<(), Refusal> {
-        let database = self.database_of(address);
-        if !self.has_gone_back(database) || !self.are_accounts_in_doubt(database).await? {
-            return Ok(());
-        }
-        let undone = self.undone_safeguards(database).await?;
-        // Even an account that was added since may have got its old password, from a file or a restore.
-        let locks_out = |it: &SafeguardNote| {
-            it.account == address.as_str()
-                && match it.safeguard {
-                    Safeguard::LegalHold => false,
-                    _ if it.safeguard.is_of_rename() => false,
-                    Safeguard::Suspension if !it.is_for_name() => true,
-                    _ => incarnation.is_some(),
-                }
+        let database = self.calls.database_of(address);
+        let undone = self.unconfirmed_orders(database).await?;
+        let epoch = self.node.last_epoch(database);
+        let target = match incarnation {
+            None => LoginTarget::Elsewhere,
+            Some(it) if it.is_in_first_timeline() && !epoch.starts_timeline(it.created_in()) => {
+                LoginTarget::New
+            }
+            Some(_) => LoginTarget::Older,
         };
-        let is_older = incarnation.is_some_and(|it| {
-            !it.is_in_first_timeline() || self.last_epoch(database).starts_timeline(it.created_in())
-        });
-        match undone.all_notes().any(locks_out) || is_older && !undone.dropped.is_empty() {
+        match undone.bars_login(address.as_str(), target) {
             true => Err(Refusal::AccountsInDoubt),
             false => Ok(()),
-        }
-    }
-
-    /// Whether it has ever been forced or restored, as of this node's last call to it.
-    pub fn has_gone_back(&self, database: DatabaseId) -> bool {
-        self.last_epoch(database).starts_timeline(Epoch(0))
-    }
-
-    fn last_epoch(&self, database: DatabaseId) -> Epoch {
-        self.route(database)
-            .read(|it| it.epoch().max(it.confirmed().epoch))
-    }
-
-    pub async fn are_accounts_in_doubt(&self, database: DatabaseId) -> Result<bool, Refusal> {
-        let query = Operation::Query(Query::AccountsConfirmed);
-        match self.ask_database(database, query).await {
-            Err(Refusal::AccountsInDoubt) => Ok(true),
-            answer => answer.map(|_| false),
         }
     }
 }

@@ -1,16 +1,20 @@
 //! Takes a note of each order to the coordinator. Until that has it, the data folder does.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use candor_cluster::{Safeguard, SafeguardNote, Safeguards};
 use candor_disk::DatabaseId;
 use candor_mail::{AccessEdit, Address, Change, CommitPoint, RetentionChange};
+use futures_util::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
 
 use super::NotesFile;
-use crate::Host;
+use super::OrderNotes;
 
+/// One withdrawal may have a note in every database.
+const DATABASES_AT_ONCE: usize = 16;
 const SAVE_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// A note that the coordinator takes within this time never reaches the disk.
@@ -23,8 +27,13 @@ pub(crate) fn safeguard_of(change: &Change) -> Option<(Safeguard, bool)> {
         Change::EditAccess(AccessEdit::RevokeAppPassword { name }) => {
             (Safeguard::RevokedAppPassword(name.clone()), false)
         }
-        Change::EditAccess(AccessEdit::Suspend) => (Safeguard::Suspension, false),
-        Change::EditAccess(AccessEdit::Resume) => (Safeguard::Suspension, true),
+        Change::EditAccess(AccessEdit::Suspend | AccessEdit::SuspendForDomain) => {
+            (Safeguard::Suspension, false)
+        }
+        Change::EditAccess(AccessEdit::Resume | AccessEdit::ResumeForDomain) => {
+            (Safeguard::Suspension, true)
+        }
+        Change::EditAccess(AccessEdit::StopOutbox) => (Safeguard::ScriptOff, false),
         Change::ReviveAccount { .. } | Change::ReviveAs { .. } => (Safeguard::Deletion, true),
         Change::DeleteAccount => (Safeguard::Deletion, false),
         Change::Retention(RetentionChange::PlaceHold) => (Safeguard::LegalHold, false),
@@ -33,7 +42,7 @@ pub(crate) fn safeguard_of(change: &Change) -> Option<(Safeguard, bool)> {
     })
 }
 
-impl Host {
+impl OrderNotes {
     /// Returns the note at once, if the change needs one. It is saved in the background.
     pub fn note_safeguard(
         &self,
@@ -56,30 +65,33 @@ impl Host {
 
     /// Returns whether the coordinator has the note. It does not wait for one that is away.
     pub async fn await_saved_note(&self, database: DatabaseId, note: &SafeguardNote) -> bool {
-        let mut unsaved = self.0.notes.unsaved.subscribe();
+        let mut unsaved = self.notes.unsaved.subscribe();
         let lacks = |it: &Safeguards| {
             // Another note of the account may have taken its place.
             !it.dropped.is_empty() || it.notes.iter().any(|it| it.account == note.account)
         };
         let saved = unsaved.wait_for(|all| !all.get(&database).is_some_and(lacks));
-        self.0.coordinator.is_reachable() && timeout(SAVE_TIMEOUT, saved).await.is_ok()
+        self.node.coordinator.is_reachable() && timeout(SAVE_TIMEOUT, saved).await.is_ok()
     }
 
     /// For a note that the node which took the order could not save. Returns whether this one could.
-    pub async fn take_over_note(&self, database: DatabaseId, note: SafeguardNote) -> bool {
+    pub async fn take_over_note(
+        self: &Arc<Self>,
+        database: DatabaseId,
+        note: SafeguardNote,
+    ) -> bool {
         self.add_unsaved(database, vec![note.clone()]);
         let is_saved = self.await_saved_note(database, &note).await;
         if !is_saved {
-            let host = self.clone();
-            let writing = tokio::spawn(async move { host.write_unsaved().await });
+            let order_notes = self.clone();
+            let writing = tokio::spawn(async move { order_notes.write_unsaved().await });
             _ = timeout(SAVE_TIMEOUT, writing).await;
         }
         is_saved
     }
 
     pub(super) fn unsaved_safeguards(&self, database: DatabaseId) -> Safeguards {
-        self.0
-            .notes
+        self.notes
             .unsaved
             .borrow()
             .get(&database)
@@ -98,12 +110,12 @@ impl Host {
     }
 
     pub(super) fn merge_unsaved(&self, database: DatabaseId, new: &Safeguards) {
-        (self.0.notes.unsaved).send_modify(|all| all.entry(database).or_default().merge(new));
+        (self.notes.unsaved).send_modify(|all| all.entry(database).or_default().merge(new));
     }
 
     /// The first time, it takes up what the node's last process left.
     pub(super) async fn read_unsaved(&self) -> io::Result<()> {
-        let notes = &self.0.notes;
+        let notes = &self.notes;
         let mut on_disk = notes.on_disk.lock().await;
         if on_disk.is_none() {
             let left = match NotesFile::Unsaved.read(&notes.data_folder).await {
@@ -121,7 +133,7 @@ impl Host {
 
     pub(super) async fn write_unsaved(&self) -> io::Result<()> {
         self.read_unsaved().await?;
-        let notes = &self.0.notes;
+        let notes = &self.notes;
         let mut on_disk = notes.on_disk.lock().await;
         let unsaved = notes.unsaved.borrow().clone();
         if on_disk.as_ref() != Some(&unsaved) {
@@ -134,31 +146,33 @@ impl Host {
     }
 }
 
-pub(super) async fn keep_on_disk(host: &Host) {
-    let mut changes = host.0.notes.unsaved.subscribe();
+pub(super) async fn keep_on_disk(order_notes: &Arc<OrderNotes>) {
+    let mut changes = order_notes.notes.unsaved.subscribe();
     loop {
-        if host.write_unsaved().await.is_ok() {
+        if order_notes.write_unsaved().await.is_ok() {
             changes.changed().await.expect("the host has the sender");
         }
         sleep(DISK_DELAY).await;
     }
 }
 
-pub(super) async fn keep_saving(host: &Host) {
-    host.0.roster.await_admission().await;
-    let (unsaved, coordinator) = (&host.0.notes.unsaved, &host.0.coordinator);
+pub(super) async fn keep_saving(order_notes: &Arc<OrderNotes>) {
+    order_notes.node.roster.await_admission().await;
+    let (unsaved, coordinator) = (&order_notes.notes.unsaved, &order_notes.node.coordinator);
     let mut changes = unsaved.subscribe();
     while let Ok(all) = (changes.wait_for(|it| !it.is_empty()).await).map(|it| it.clone()) {
-        for (database, notes) in all {
+        let save = |(database, notes): (DatabaseId, Safeguards)| async move {
             let saving = coordinator.change_safeguards(database, |it| it.merge(&notes));
             if saving.await.is_err() {
-                sleep(RETRY_PAUSE).await;
-                continue;
+                return sleep(RETRY_PAUSE).await;
             }
             unsaved.send_modify(|all| {
                 all.entry(database).or_default().remove(&notes);
                 all.retain(|_, left| *left != Safeguards::default());
             });
-        }
+        };
+        (stream::iter(all))
+            .for_each_concurrent(DATABASES_AT_ONCE, save)
+            .await;
     }
 }

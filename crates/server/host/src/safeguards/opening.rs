@@ -1,35 +1,52 @@
 //! Has a forced or restored database log what its new timeline inherits: journal/timeline-record.md.
 
 use bytes::Bytes;
-use candor_cluster::Safeguards;
+use candor_cluster::{Safeguards, TakenNames};
 use candor_disk::DatabaseId;
 use candor_mail::{Answer, Change, ORDERS_PIECE_BYTES, Operation, Query, Refusal};
 use candor_mail::{TIMELINE_RECORD_LEVEL, TimelineReport, TimelineStep, ValidityMark};
 use serde::{Deserialize, Serialize};
 
+use super::OrderNotes;
 use super::asking::Ask;
-use super::disputed_names::TakenNames;
-use crate::Host;
 
 /// The orders in a timeline's record, which holds this as JSON until the accounts are confirmed.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(super) struct LoggedOrders {
     undone_by_restore: Option<Safeguards>,
-    pub taken_names: TakenNames,
+    /// `None` if any name may have gone back to an earlier owner.
+    pub taken_names: Option<TakenNames>,
 }
 
-impl Host {
+impl Default for LoggedOrders {
+    fn default() -> Self {
+        Self {
+            undone_by_restore: None,
+            taken_names: Some(TakenNames::new()),
+        }
+    }
+}
+
+/// What a restore had undone, from the whole list in a timeline's record.
+pub fn undone_by_restore_in(json: &[u8]) -> Safeguards {
+    match serde_json::from_slice::<LoggedOrders>(json) {
+        Ok(logged) => logged.undone_by_restore.unwrap_or_default(),
+        Err(_) => Safeguards::unknown(),
+    }
+}
+
+impl OrderNotes {
     /// Before anybody sees a UIDVALIDITY of the database, or confirms its accounts. Any node may do it,
     /// and the first record stays. Below level 6 it does nothing.
     pub async fn open_timeline(&self, database: DatabaseId) -> Result<(), Refusal> {
-        if self.level() < TIMELINE_RECORD_LEVEL || !self.has_gone_back(database) {
+        if self.node.level() < TIMELINE_RECORD_LEVEL || !self.node.has_gone_back(database) {
             return Ok(());
         }
         let report = self.timeline_report(database, None).await?;
         if report.is_open {
             return Ok(());
         }
-        let marks = self.certain_validity_marks().await?;
+        let marks = self.node.certain_validity_marks().await?;
         let mark = ValidityMark(marks.given_up);
         let orders = self.orders_to_log(database, marks.has_had_renames).await?;
         let json = orders.map(|it| serde_json::to_vec(&it).expect("notes can be encoded"));
@@ -42,7 +59,7 @@ impl Host {
         steps.push(TimelineStep::Open { mark, order_bytes });
         for step in steps {
             let change = Operation::Change(Change::Timeline(report.timeline, step));
-            self.ask_database(database, change).await?;
+            self.calls.ask_database(database, change).await?;
         }
         Ok(())
     }
@@ -77,10 +94,10 @@ impl Host {
         if let Some(own) = self.own_undone_by_restore(database).await {
             return Ok(Some(own));
         }
-        let mut nodes = self.copies(database);
-        nodes.retain(|&it| self.is_up(it));
+        let mut nodes = self.node.copies(database);
+        nodes.retain(|&it| self.peers.is_up(it));
         let answers = self.ask_about_notes(&nodes, nodes.len(), database, Ask::UndoneByRestore);
-        let answers = answers.await;
+        let answers: Vec<Option<Safeguards>> = answers.await;
         let have_all_answered = answers.len() == nodes.len();
         match answers.into_iter().flatten().next() {
             None if !have_all_answered => Err(Refusal::Unavailable),
@@ -93,7 +110,7 @@ impl Host {
         &self,
         database: DatabaseId,
     ) -> Result<Option<Safeguards>, Refusal> {
-        if self.level() < TIMELINE_RECORD_LEVEL {
+        if self.node.level() < TIMELINE_RECORD_LEVEL {
             return Ok(None);
         }
         self.open_timeline(database).await?;
@@ -129,7 +146,7 @@ impl Host {
         piece: Option<u32>,
     ) -> Result<TimelineReport, Refusal> {
         let query = Operation::Query(Query::Timeline { piece });
-        match self.ask_database(database, query).await? {
+        match self.calls.ask_database(database, query).await? {
             Answer::Timeline(report) => Ok(report),
             _ => Err(Refusal::Unavailable),
         }

@@ -2,6 +2,7 @@
 //! and to the database itself, which takes it along when its copies move.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use candor_archive::{ArchiveError, History, UnixMs};
@@ -13,9 +14,9 @@ use candor_mail::Refusal;
 use candor_store::Config;
 use futures_util::future::{LocalBoxFuture, join_all};
 
+use super::OrderNotes;
 use super::completeness::unavailable;
 use super::{NotesByDatabase, NotesFile};
-use crate::Host;
 
 const LOOK_FOR_CONFIRMATION_EVERY: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
@@ -40,13 +41,13 @@ pub struct UndoneOrders {
 pub type FindUndone =
     fn(RestoredCopy<'_>) -> LocalBoxFuture<'_, Result<UndoneOrders, ArchiveError>>;
 
-impl Host {
+impl OrderNotes {
     /// The record of a database in doubt, and whether that tells what was undone before it was made.
     pub(super) async fn safeguards_with_restore(
         &self,
         database: DatabaseId,
     ) -> Result<(Safeguards, bool), Refusal> {
-        let coordinator = &self.0.coordinator;
+        let coordinator = &self.node.coordinator;
         let noted = coordinator
             .safeguards(database)
             .await
@@ -77,27 +78,29 @@ impl Host {
         Ok((noted, is_remembered))
     }
 
-    /// The restore's plan does not tell of a first hold or of UIDVALIDITYs that came after it.
+    /// The restore's plan does not tell of a first hold or limit, or of UIDVALIDITYs that came after it.
     pub(crate) async fn note_restore(
         &self,
         database: DatabaseId,
         undone: Safeguards,
         validities: ValidityMarks,
     ) -> Result<(), CoordinatorError> {
-        if has_hold(&undone) || !self.validity_marks().covers(validities) {
+        let has_limits = !undone.domain_limits.is_empty();
+        if has_hold(&undone) || has_limits || !self.node.validity_marks().covers(validities) {
             let note = |orders: &mut Orders| {
                 orders.members.has_had_holds |= has_hold(&undone);
+                orders.members.has_had_domain_limits |= has_limits;
                 orders.members.validities.merge(validities);
                 Ok::<_, CoordinatorError>(())
             };
-            self.0.coordinator.change_orders(note).await?;
+            self.node.coordinator.change_orders(note).await?;
         }
-        self.0.coordinator.note_restore(database, undone).await
+        self.node.coordinator.note_restore(database, undone).await
     }
 
     /// For a restore that the nodes carry out themselves. The file outlasts a loss of the coordinator.
     pub(crate) async fn keep_restore(
-        &self,
+        self: &Arc<Self>,
         database: DatabaseId,
         undone: Safeguards,
     ) -> io::Result<()> {
@@ -107,8 +110,8 @@ impl Host {
         }
         self.change_undone(|it| _ = it.insert(database, undone))
             .await?;
-        let host = self.clone();
-        (self.0.runtime).spawn(async move { host.keep_until_confirmed(database).await });
+        let order_notes = self.clone();
+        (self.node.runtime).spawn(async move { order_notes.keep_until_confirmed(database).await });
         Ok(())
     }
 
@@ -118,7 +121,7 @@ impl Host {
         }
         loop {
             sleep_aligned(LOOK_FOR_CONFIRMATION_EVERY).await;
-            if self.are_accounts_in_doubt(database).await == Ok(false)
+            if self.calls.are_accounts_in_doubt(database).await == Ok(false)
                 && (self.change_undone(|it| _ = it.remove(&database)).await).is_ok()
             {
                 return;
@@ -127,15 +130,15 @@ impl Host {
     }
 
     async fn change_undone(&self, change: impl FnOnce(&mut NotesByDatabase)) -> io::Result<()> {
-        let (file, notes) = (NotesFile::UndoneByRestore, &self.0.notes);
+        let (file, notes) = (NotesFile::UndoneByRestore, &self.notes);
         let _turn = notes.changing_undone.lock().await;
         let mut undone = file.read(&notes.data_folder).await?;
         change(&mut undone);
         file.write(&notes.data_folder, &undone).await
     }
 
-    async fn hand_in_restore(&self, database: DatabaseId) -> Result<(), Refusal> {
-        if self.are_accounts_in_doubt(database).await? {
+    pub(crate) async fn hand_in_restore(&self, database: DatabaseId) -> Result<(), Refusal> {
+        if self.calls.are_accounts_in_doubt(database).await? {
             self.safeguards_with_restore(database).await?;
             self.open_timeline(database).await?;
         }
@@ -147,8 +150,13 @@ fn has_hold(undone: &Safeguards) -> bool {
     (undone.notes.iter()).any(|it| it.safeguard == Safeguard::LegalHold)
 }
 
-pub(super) async fn keep_until_confirmed(host: &Host) {
-    let (file, folder) = (NotesFile::UndoneByRestore, &host.0.notes.data_folder);
+pub(super) async fn keep_until_confirmed(order_notes: &Arc<OrderNotes>) {
+    let (file, folder) = (NotesFile::UndoneByRestore, &order_notes.notes.data_folder);
     let undone = file.read(folder).await.unwrap_or_default();
-    join_all(undone.keys().map(|&id| host.keep_until_confirmed(id))).await;
+    join_all(
+        undone
+            .keys()
+            .map(|&id| order_notes.keep_until_confirmed(id)),
+    )
+    .await;
 }

@@ -13,9 +13,8 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::DIVERGED;
-use crate::Host;
+use super::SetAsideCopies;
 use crate::copy::{HostedCopy, Work};
-use crate::lifecycle::store_config;
 use crate::peers::Asker;
 use crate::wire::{Question, Response};
 
@@ -44,14 +43,14 @@ pub(crate) enum SetAsideAnswer {
     Runs(Result<Vec<Run>, String>),
 }
 
-impl Host {
+impl SetAsideCopies {
     /// The paths of the whole copies that `node` has set aside. `None` if it does not answer.
     pub async fn set_aside_copies(
         &self,
         node: NodeId,
         database: DatabaseId,
     ) -> Option<Vec<String>> {
-        let entries = self.report(node).await?.set_aside.into_iter();
+        let entries = self.peers.report(node).await?.set_aside.into_iter();
         let copies = entries.filter(|(of, path)| *of == database && path.ends_with(DIVERGED));
         Some(copies.map(|it| it.1).collect())
     }
@@ -70,7 +69,7 @@ impl Host {
         else {
             return Err(format!("node {node} does not answer"));
         };
-        let ((_, images), identity) = (read?, store_config(self, database).identity);
+        let ((_, images), identity) = (read?, self.node.store_config(database).identity);
         let check = |(&page, image): (&PageId, Option<Bytes>)| {
             let Some(image) = image else {
                 return Ok((page, None));
@@ -116,8 +115,8 @@ impl Host {
     ) -> Result<bool, String> {
         let runs = self.runs_of_set_aside(node, database, path).await?;
         let silent = || "the database's active does not answer".to_owned();
-        let active = self.assignment(database).ok_or_else(silent)?.active;
-        let asking = self.ask(active, Question::History(database));
+        let active = self.node.assignment(database).ok_or_else(silent)?.active;
+        let asking = self.peers.ask(active, Question::History(database));
         match timeout(ANSWER_TIMEOUT, asking).await {
             Ok(Response::History(kept)) => Ok(kept.forks_within_a_timeline(&runs)),
             _ => Err(silent()),
@@ -127,20 +126,22 @@ impl Host {
     /// A node that runs a copy looks in its entries for that copy, which then supplies the others.
     /// So only this node is asked, and those without one.
     pub(crate) fn fetch_set_aside(
-        &self,
+        self: &Arc<Self>,
         copy: Arc<HostedCopy>,
         generation: u64,
         id: ReadId,
         wanted: Box<WantedPages>,
     ) {
-        let host = self.clone();
-        self.0.runtime.spawn(async move {
-            let (nodes, copies) = (host.nodes(), host.copies(copy.id));
+        let set_aside = self.clone();
+        self.node.runtime.spawn(async move {
+            let (nodes, copies) = (set_aside.node.nodes(), set_aside.node.copies(copy.id));
             let is_asked = |node: &&NodeId| {
-                **node == host.me() || (!copies.contains(node) && host.is_up(**node))
+                **node == set_aside.node.me()
+                    || (!copies.contains(node) && set_aside.peers.is_up(**node))
             };
-            let ask =
-                |&node| host.ask_set_aside(node, copy.id, SetAsideQuestion::Find(wanted.clone()));
+            let ask = |&node| {
+                set_aside.ask_set_aside(node, copy.id, SetAsideQuestion::Find(wanted.clone()))
+            };
             let mut found = SetAsidePages::default();
             for answer in join_all(nodes.iter().filter(is_asked).map(ask)).await {
                 let Some(SetAsideAnswer::Found {
@@ -154,7 +155,10 @@ impl Host {
                 (found.images).extend(images.iter().map(|(page, it)| (*page, Buffer::padded(it))));
                 found.has_read_error |= has_read_error;
             }
-            copy.post(host, Work::Result(generation, Input::SetAside(id, found)));
+            copy.post(
+                set_aside.copies.clone(),
+                Work::Result(generation, Input::SetAside(id, found)),
+            );
         });
     }
 
@@ -164,7 +168,7 @@ impl Host {
         database: DatabaseId,
         question: SetAsideQuestion,
     ) -> Option<SetAsideAnswer> {
-        let asking = self.ask(node, Question::SetAside(database, question));
+        let asking = self.peers.ask(node, Question::SetAside(database, question));
         match timeout(ANSWER_TIMEOUT, asking).await {
             Ok(Response::SetAside(answer)) => Some(answer),
             _ => None,
@@ -172,24 +176,26 @@ impl Host {
     }
 
     pub(crate) fn answer_from_set_aside(
-        &self,
+        self: &Arc<Self>,
         database: DatabaseId,
         question: SetAsideQuestion,
         asker: Asker,
     ) {
         // By the last listing, so that a hung disk elsewhere in the fleet holds up no repair.
-        let holders = self.0.volumes.holders(database);
+        let holders = self.volumes.holders(database);
         let has_entry = !holders.is_empty();
         if matches!(
             (&asker, &question),
             (Asker::Peer(..), SetAsideQuestion::Find(_))
         ) && !has_entry
         {
-            return self.respond(asker, Response::SetAside(SetAsidePages::default().into()));
+            return self
+                .peers
+                .respond(asker, Response::SetAside(SetAsidePages::default().into()));
         }
-        let (host, config) = (self.clone(), store_config(self, database));
-        self.0.runtime.spawn_blocking(move || {
-            let own = host.0.volumes.of(database);
+        let (set_aside, config) = (self.clone(), self.node.store_config(database));
+        self.node.runtime.spawn_blocking(move || {
+            let own = set_aside.volumes.of(database);
             let folder_of = |path: &str| {
                 let holder = holders
                     .iter()
@@ -200,7 +206,9 @@ impl Host {
                 SetAsideQuestion::Runs(path) => {
                     SetAsideAnswer::Runs(folder_of(&path).runs(config, &path))
                 }
-                SetAsideQuestion::Find(wanted) => host.0.volumes.find_pages(config, &wanted).into(),
+                SetAsideQuestion::Find(wanted) => {
+                    set_aside.volumes.find_pages(config, &wanted).into()
+                }
                 SetAsideQuestion::Read(path, pages) => {
                     let send = |it: Option<VerifiedPage>| Some(Bytes::copy_from_slice(it?.image()));
                     let read = folder_of(&path).read_pages(config, &path, pages);
@@ -209,7 +217,7 @@ impl Host {
                     )
                 }
             };
-            host.respond(asker, Response::SetAside(answer));
+            set_aside.peers.respond(asker, Response::SetAside(answer));
         });
     }
 }

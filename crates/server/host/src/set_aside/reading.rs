@@ -10,14 +10,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use candor_disk::{Buffer, DatabaseId, Disk, DiskError, FileId, FileKind, Operation, SegmentName};
-use candor_replica::EpochHistory;
+use candor_replica::Contents;
 use candor_store::{
     Config, Epoch, OpenMode, PageCache, PageId, Run, SetAsideCopy, SetAsideSnapshot, Store,
     VerifiedPage, WantedPages,
 };
 
 use super::SetAside;
-use crate::volume::Contents;
 
 /// Opening a copy reads its whole map, so one opening serves many searches.
 const KEEP_OPEN: Duration = Duration::from_secs(60);
@@ -155,14 +154,10 @@ pub(super) fn read_contents_with(
         },
         config.database,
     );
-    let is_empty = |kind| disk.length(FileId { database, kind }) == Ok(0);
-    let is_blank = [FileKind::Log, FileKind::Twin, FileKind::Pages]
-        .into_iter()
-        .all(is_empty)
-        && disk.segments(database).is_ok_and(|it| it.is_empty());
+    let is_blank = Contents::is_nothing_on(&disk, database);
     let contents = match Store::open(config, PageCache::new(0), OpenMode::Existing).finish(&disk) {
         _ if is_blank => Contents::Nothing,
-        Ok(store) => Contents::Log(store.end(), EpochHistory::of(&store)),
+        Ok(store) => Contents::of(&store),
         Err(_) => Contents::Unknown,
     };
     match disk.has_failed.into_inner() {

@@ -7,11 +7,11 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use candor_disk::{BLOCK_BYTES, DiskError, FileId, FileKind, OTHER_LOG_NAMES, Operation};
+use candor_replica::Contents;
 use candor_store::Config;
 
 use super::reading::read_contents_with;
 use super::{SetAside, sync};
-use crate::volume::Contents;
 
 impl SetAside {
     /// For a copy that is about to open. The file whose records reach further gets both names. The
@@ -57,7 +57,9 @@ impl SetAside {
         let (winner, loser) = if rank(1) >= rank(0) { (1, 0) } else { (0, 1) };
         let is_spare = match (&contents[winner], &contents[loser]) {
             _ if files[loser].len() < BLOCK_BYTES as u64 => true,
-            (Contents::Log(_, kept), Contents::Log(_, other)) => kept.includes(other),
+            (Contents::Log(_, kept), Contents::Log(_, other)) => {
+                kept.includes(other) && kept.has_islands_of(other)
+            }
             _ => are_equal(&first, &second)?,
         };
         if !is_spare {

@@ -1,21 +1,25 @@
-//! A stand-in's two files for one database: `stand-in/db<N>-a` and `-b` in the node's data folder.
+//! A stand-in's files for one database, in the node's data folder. `stand-in/db<N>-a` and `-b` have records,
+//! and `commits/db<N>-a` and `-b` the commit position of those that it has dropped.
 
 use std::fs::{self, File, OpenOptions};
-use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::io::{self, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use candor_disk::DatabaseId;
-use candor_replica::StandInFiles;
+use candor_disk::{BLOCK_BYTES, DatabaseId, RecordFile};
+use candor_replica::{STAND_IN_FILES, STAND_IN_LOG_FILES, StandInFiles};
 
 const FOLDER: &str = "stand-in";
+const COMMITS_FOLDER: &str = "commits";
 
 pub(super) struct Files {
     data_folder: PathBuf,
     database: DatabaseId,
     /// Whether this process has synced each file's name.
-    is_named: [bool; 2],
+    is_named: [bool; STAND_IN_FILES],
+    /// The file of records that was written last.
+    open: Option<(usize, RecordFile)>,
 }
 
 impl Files {
@@ -23,19 +27,33 @@ impl Files {
         Self {
             data_folder: data_folder.to_owned(),
             database,
-            is_named: [false; 2],
+            is_named: [false; STAND_IN_FILES],
+            open: None,
         }
     }
 
-    fn path(&self, file: usize) -> PathBuf {
-        let name = format!("db{}-{}", self.database.0, ["a", "b"][file]);
-        self.data_folder.join(FOLDER).join(name)
+    fn folder(&self, file: usize) -> PathBuf {
+        self.data_folder.join(match file < STAND_IN_LOG_FILES {
+            true => FOLDER,
+            false => COMMITS_FOLDER,
+        })
     }
 
-    /// It is opened for each write, so that none goes to a file that another program has deleted.
-    fn open_to_append(&mut self, file: usize) -> io::Result<File> {
-        let (path, folder) = (self.path(file), self.data_folder.join(FOLDER));
-        match OpenOptions::new().append(true).open(&path) {
+    fn path(&self, file: usize) -> PathBuf {
+        let name = format!("db{}-{}", self.database.0, ["a", "b"][file % 2]);
+        self.folder(file).join(name)
+    }
+
+    /// No write goes to a file that another program has deleted.
+    fn open_to_write(&mut self, file: usize) -> io::Result<RecordFile> {
+        let (path, folder) = (self.path(file), self.folder(file));
+        if let Some((_, open)) = self.open.take_if(|it| it.0 == file) {
+            if open.is_at(&path)? {
+                return Ok(open);
+            }
+            self.is_named[file] = false;
+        }
+        match RecordFile::open(&path, false) {
             Ok(opened) if self.is_named[file] => return Ok(opened),
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
             _ => self.is_named[file] = false,
@@ -44,7 +62,7 @@ impl Files {
             Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
             _ => {}
         }
-        let opened = OpenOptions::new().append(true).create(true).open(&path)?;
+        let opened = RecordFile::open(&path, true)?;
         for parent in [&folder, &self.data_folder] {
             File::open(parent)?.sync_all()?;
         }
@@ -66,16 +84,30 @@ impl StandInFiles for Files {
     }
 
     fn write(&mut self, file: usize, offset: u64, records: &[Bytes]) -> io::Result<()> {
-        let mut opened = self.open_to_append(file)?;
-        let length = opened.metadata()?.len();
-        if length < offset {
-            let why = "another program has shortened or deleted one";
-            return Err(io::Error::new(io::ErrorKind::UnexpectedEof, why));
-        } else if length > offset {
-            opened.set_len(offset)?;
+        let mut opened = self.open_to_write(file)?;
+        opened.write(offset, records)?;
+        if file < STAND_IN_LOG_FILES {
+            self.open = Some((file, opened));
         }
-        opened.write_all(&records.concat())?;
-        opened.sync_data()
+        Ok(())
+    }
+
+    #[allow(
+        clippy::disallowed_methods,
+        reason = "what a crash brings back is dropped again"
+    )]
+    fn cut(&mut self, file: usize, length: u64) -> io::Result<()> {
+        self.open.take_if(|it| it.0 == file);
+        let opened = match OpenOptions::new().write(true).open(self.path(file)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            opened => opened?,
+        };
+        // Zeros fill the last block of each write.
+        let length = length.next_multiple_of(BLOCK_BYTES as u64);
+        match opened.metadata()?.len() > length {
+            true => opened.set_len(length),
+            false => Ok(()),
+        }
     }
 }
 

@@ -6,29 +6,30 @@ use candor_disk::DatabaseId;
 use candor_replica::DataFolderId;
 use tokio::time::{Instant, timeout_at};
 
+use super::Disks;
 use super::departure::Obstacle;
 use super::manifest::{Duty, Home, Manifest};
 use super::presence::{LOOK_TIMEOUT, Presence};
 use super::{DiskNumber, DiskRefusal, Volume, blocking};
-use crate::{CopyReport, Host};
+use crate::CopyReport;
 
-impl Host {
+impl Disks {
     /// The disks that may be given copies.
     pub(super) fn sound_volumes(&self) -> Vec<Arc<Volume>> {
-        let mut all = self.0.volumes.all();
+        let mut all = self.volumes.all();
         all.retain(|it| {
-            self.0.volumes.duty(it.number) != Duty::Retire && self.fault_of(it).is_none()
+            self.volumes.duty(it.number) != Duty::Retire && self.fault_of(it).is_none()
         });
         all
     }
 
     /// Gives the copy a disk if it has none, and returns the id under which it answers there.
     pub(crate) async fn folder_for(
-        &self,
+        self: &Arc<Self>,
         database: DatabaseId,
         data_folder: DataFolderId,
     ) -> Result<DataFolderId, String> {
-        let volumes = &self.0.volumes;
+        let volumes = &self.volumes;
         if volumes.is_single() {
             return Ok(data_folder);
         }
@@ -39,12 +40,12 @@ impl Host {
                 drop(timeout_at(deadline, presence.wait_for(|it| *it != Presence::Unseen)).await);
             }
         }
-        let host = self.clone();
+        let disks = self.clone();
         blocking(move || {
-            let volumes = &host.0.volumes;
+            let volumes = &disks.volumes;
             let home = volumes
                 .home(database)
-                .map_or_else(|| host.choose_home(database), Ok);
+                .map_or_else(|| disks.choose_home(database), Ok);
             let home = home.map_err(|it| it.to_string())?;
             let volume = volumes.get(home.disk);
             let id = volumes.identify(&volume)?;
@@ -61,11 +62,11 @@ impl Host {
         database: DatabaseId,
         has_files: bool,
     ) -> Result<Arc<Volume>, Obstacle> {
-        let manifest = self.0.volumes.manifest.read().clone();
+        let manifest = self.volumes.manifest.read().clone();
         let (mut sound, from) = (self.sound_volumes(), self.disk_of(database));
         let is_share = has_files && manifest.disks[&from].duty != Duty::Retire;
         sound.retain(|it| {
-            it.number != from && (!is_share || self.0.volumes.duty(it.number) == Duty::Fill)
+            it.number != from && (!is_share || self.volumes.duty(it.number) == Duty::Fill)
         });
         let (mut free, mut obstacle) = (Vec::new(), DiskRefusal::NoOtherDisk.into());
         let bytes = self.database_bytes(database).await;
@@ -81,7 +82,7 @@ impl Host {
             }
         }
         let disk = emptiest(&manifest, &free).ok_or(obstacle)?;
-        Ok(self.0.volumes.get(disk))
+        Ok(self.volumes.get(disk))
     }
 
     /// Less what the copies that are still being filled there may yet take.
@@ -100,12 +101,12 @@ impl Host {
 
     /// The room that a copy needs here. One that is closed or empty cannot tell, so all are asked.
     async fn database_bytes(&self, database: DatabaseId) -> u64 {
-        let (hosts, mut bytes) = (self.hosts(database), self.copy_bytes(None));
-        if !hosts.contains(&self.me()) {
+        let (hosts, mut bytes) = (self.node.hosts(database), self.copy_bytes(None));
+        if !hosts.contains(&self.node.me()) {
             return 0;
         }
         for node in hosts {
-            let report = self.report(node).await;
+            let report = self.peers.report(node).await;
             if let Some(CopyReport::Open(it)) =
                 report.and_then(|mut it| it.copies.remove(&database))
             {
@@ -117,13 +118,13 @@ impl Host {
 
     fn choose_home(&self, database: DatabaseId) -> Result<Home, DiskRefusal> {
         let mut sound = self.sound_volumes();
-        let old = self.0.volumes.manifest.read().old_copies.clone();
+        let old = self.volumes.manifest.read().old_copies.clone();
         sound.retain(|it| !old.contains(&(database, it.number)));
         // The manifest may have lost a write, or the first disk was added as this copy began.
         let rank = |it: &Arc<Volume>| (it.has_folder(database), it.spare_bytes() > 0);
         let best = sound.iter().map(rank).max();
         sound.retain(|it| Some(rank(it)) == best);
-        self.0.volumes.change(|manifest| {
+        self.volumes.change(|manifest| {
             sound.retain(|it| !it.is_folder_claimed(database));
             let disk = emptiest(manifest, &sound).ok_or(DiskRefusal::NoOtherDisk)?;
             Ok(*(manifest.homes.entry(database)).or_insert(Home { disk, salt: 0 }))

@@ -17,12 +17,11 @@ use std::time::Duration;
 use candor_disk::DatabaseId;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::Disks;
 use super::departure::{Departure, Obstacle};
 use super::manifest::{Duty, Home};
 use super::mirror::{Mirror, MirrorError, Progress};
 use super::{DiskRefusal, Volume, blocking};
-use crate::Host;
-use crate::lifecycle::store_config;
 
 /// A round this short leaves little for the time in which the copy is closed.
 const FEW_PIECES: u64 = 1024;
@@ -31,7 +30,7 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The changes to the copy's files are tracked for as long as this lasts.
 pub(super) struct Copying {
-    host: Host,
+    disks: Arc<Disks>,
     database: DatabaseId,
     from: Arc<Volume>,
     to: Arc<Volume>,
@@ -40,18 +39,18 @@ pub(super) struct Copying {
     progress: Arc<Progress>,
 }
 
-impl Host {
+impl Disks {
     /// What it waits for is noted for the disk that is the `reason` for the move.
     pub(super) async fn move_with_files(
-        &self,
+        self: &Arc<Self>,
         database: DatabaseId,
         to: Arc<Volume>,
         reason: &Volume,
     ) -> Result<(), Obstacle> {
         let copying = Arc::new(Copying {
             opening: self.opening_of(database).ok_or(MirrorError::Interrupted)?,
-            host: self.clone(),
-            from: self.0.volumes.of(database),
+            disks: self.clone(),
+            from: self.volumes.of(database),
             progress: Arc::default(),
             database,
             to,
@@ -80,16 +79,17 @@ impl Host {
     }
 
     fn opening_of(&self, database: DatabaseId) -> Option<u64> {
-        Some(self.0.copies.get(&database)?.change(None, |_| ())?.0)
+        Some(self.copies.get(&database)?.change(None, |_| ())?.0)
     }
 }
 
 impl Copying {
     async fn begin(&self) -> Result<Mirror, Obstacle> {
-        let (host, database, progress) = (self.host.clone(), self.database, self.progress.clone());
+        let (disks, database, progress) =
+            (self.disks.clone(), self.database, self.progress.clone());
         let (from, to) = (self.from.clone(), self.to.clone());
         self.on_disks(move || {
-            let volumes = &host.0.volumes;
+            let volumes = &disks.volumes;
             let claim = (volumes.claim_folder(&to, database)).ok_or(MirrorError::Interrupted)?;
             if to
                 .folders
@@ -104,7 +104,7 @@ impl Copying {
             Ok(Mirror::begin(
                 &from,
                 claim,
-                store_config(&host, database).identity,
+                disks.node.store_config(database).identity,
                 progress,
             )?)
         })
@@ -113,9 +113,9 @@ impl Copying {
 
     /// Damage that was copied unseen would be held against the new disk.
     async fn verify_source(&self) -> Result<(), MirrorError> {
-        let mut verifying = std::pin::pin!(self.host.reads_every_page_right(self.database));
-        while self.is_wanted() && self.host.works(self.database) {
-            if self.host.only_lies(&self.from) {
+        let mut verifying = std::pin::pin!(self.disks.reads_every_page_right(self.database));
+        while self.is_wanted() && self.disks.works(self.database) {
+            if self.disks.only_lies(&self.from) {
                 return Ok(());
             }
             match timeout(LOOK_EVERY, &mut verifying).await {
@@ -142,30 +142,30 @@ impl Copying {
 
     /// Whether the copy has stayed open since the tracking began.
     pub fn is_current(&self) -> bool {
-        self.host.opening_of(self.database) == Some(self.opening)
+        self.disks.opening_of(self.database) == Some(self.opening)
     }
 
     /// The end of step 2, and step 3. The copy must be closed, with no request under way.
     pub async fn finish(&self, mirror: Mirror) -> Result<(), Obstacle> {
         let (mirror, _) = self.catch_up(mirror, false).await?;
         let is_doubtful =
-            mirror.has_gaps || (self.from.pacer).disk_keeps_lying(self.host.now().monotonic);
+            mirror.has_gaps || (self.from.pacer).disk_keeps_lying(self.disks.node.now().monotonic);
         if is_doubtful {
-            self.host
+            self.disks
                 .await_leave_for_new_id(self.database, true)
                 .await?;
         }
-        let (host, from, to) = (self.host.clone(), self.from.clone(), self.to.clone());
+        let (disks, from, to) = (self.disks.clone(), self.from.clone(), self.to.clone());
         let placing = self.on_disks(move || {
             let claim = mirror.put_in_place()?;
-            let id_of = |it| (host.0.volumes.identify(it)).map_err(DiskRefusal::Unusable);
+            let id_of = |it| (disks.volumes.identify(it)).map_err(DiskRefusal::Unusable);
             Ok((claim, id_of(&from)?.0 ^ id_of(&to)?.0))
         });
         let (claim, change_of_id) = placing.await?;
-        let (host, database) = (self.host.clone(), self.database);
+        let (disks, database) = (self.disks.clone(), self.database);
         let (from, disk) = (self.from.clone(), self.to.number);
         let switching = blocking(move || {
-            let (volumes, _claim) = (&host.0.volumes, claim);
+            let (volumes, _claim) = (&disks.volumes, claim);
             volumes.change(|manifest| {
                 let salt = match is_doubtful {
                     true => crate::random(),
@@ -180,7 +180,7 @@ impl Copying {
             self.to.brought_damage.lock().insert(database);
             how = "with all its files, as far as the old disk has kept them";
         }
-        self.host.note_departure(database, &self.from, how);
+        self.disks.note_departure(database, &self.from, how);
         Ok(())
     }
 
@@ -189,10 +189,10 @@ impl Copying {
         &self,
         work: impl FnOnce() -> Result<T, Obstacle> + Send + 'static,
     ) -> Result<T, Obstacle> {
-        let (host, both) = (self.host.clone(), [self.from.clone(), self.to.clone()]);
+        let (disks, both) = (self.disks.clone(), [self.from.clone(), self.to.clone()]);
         let mut working = std::pin::pin!(blocking(move || {
             for volume in &both {
-                (host.0.volumes.identify(volume)).map_err(DiskRefusal::Unusable)?;
+                (disks.volumes.identify(volume)).map_err(DiskRefusal::Unusable)?;
             }
             work()
         }));
@@ -207,17 +207,17 @@ impl Copying {
                 stepped_at = Instant::now();
             }
         }
-        if self.is_wanted() && self.host.works(self.database) {
+        if self.is_wanted() && self.disks.works(self.database) {
             self.to.note_refused_copy("it hangs");
         }
         Err(MirrorError::Interrupted.into())
     }
 
     fn is_wanted(&self) -> bool {
-        let duties = [&self.from, &self.to].map(|it| self.host.0.volumes.duty(it.number));
+        let duties = [&self.from, &self.to].map(|it| self.disks.volumes.duty(it.number));
         matches!(duties, [_, Duty::Fill] | [Duty::Retire, Duty::Serve])
-            && self.host.fault_of(&self.to).is_none()
-            && (self.host.fault_of(&self.from).is_none() || self.host.only_lies(&self.from))
+            && self.disks.fault_of(&self.to).is_none()
+            && (self.disks.fault_of(&self.from).is_none() || self.disks.only_lies(&self.from))
     }
 }
 

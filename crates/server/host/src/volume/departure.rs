@@ -18,13 +18,13 @@ use candor_store::StoreError;
 use tokio::sync::{MutexGuard, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::Disks;
 use super::copying::Copying;
 use super::manifest::Home;
 use super::mirror::{Mirror, MirrorError};
-use super::relocation::{follows, is_whole};
 use super::{DiskRefusal, Volume, Volumes, blocking};
-use crate::copy::{HostedCopy, Work};
-use crate::{CopyReport, Host, lifecycle};
+use crate::CopyReport;
+use crate::copy::{HostedCopy, Work, timers};
 
 const ASK_AGAIN_DELAY: Duration = Duration::from_millis(100);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -118,7 +118,8 @@ impl Others {
     }
 
     fn expect_whole(&self) -> Result<(), Obstacle> {
-        if let Some((&node, _)) = (self.0.iter()).find(|it| !it.1.as_deref().is_some_and(is_whole))
+        if let Some((&node, _)) =
+            (self.0.iter()).find(|it| !it.1.as_deref().is_some_and(CopyStatus::is_whole))
         {
             return Err(Obstacle::Unhealthy(node));
         }
@@ -131,7 +132,7 @@ impl Others {
     }
 }
 
-impl Host {
+impl Disks {
     /// Whether the database would still have two whole copies without the one on `node`.
     pub async fn can_spare_copy(&self, database: DatabaseId, node: NodeId) -> Result<(), Obstacle> {
         match self.other_copies(database, node).await {
@@ -142,8 +143,13 @@ impl Host {
 
     async fn other_copies(&self, database: DatabaseId, but: NodeId) -> Result<Others, Obstacle> {
         let mut others = BTreeMap::new();
-        for node in self.copies(database).into_iter().filter(|&it| it != but) {
-            let report = self.report(node).await;
+        for node in self
+            .node
+            .copies(database)
+            .into_iter()
+            .filter(|&it| it != but)
+        {
+            let report = self.peers.report(node).await;
             if (report.iter().flat_map(|it| &it.disks)).any(|it| it.leaving == Some(database)) {
                 return Err(Obstacle::Leaving(node));
             }
@@ -156,7 +162,7 @@ impl Host {
     }
 
     pub(super) async fn take_turn_to_leave(&self, database: DatabaseId) -> Turn<'_> {
-        let volumes = &self.0.volumes;
+        let volumes = &self.volumes;
         let _turn = volumes.turn_to_leave.lock().await;
         *volumes.leaving.lock() = Some(database);
         Turn {
@@ -169,13 +175,13 @@ impl Host {
     /// Succeeds if mail would flow without this copy. An active copy begins to hand over.
     pub(super) async fn prepare_to_close(&self, database: DatabaseId) -> Result<(), Obstacle> {
         // Without the coordinator, the copy would not count again once it has opened.
-        (self.read_assignment(database).await).ok_or(Obstacle::NoCoordinator)?;
-        let others = self.other_copies(database, self.me()).await?;
+        (self.node.read_assignment(database).await).ok_or(Obstacle::NoCoordinator)?;
+        let others = self.other_copies(database, self.node.me()).await?;
         others.expect_whole()?;
         if others.active().is_some_and(|it| it.1.waiting.is_none()) {
             return Ok(());
         } else if let Some((successor, _)) = others.open().min_by_key(|it| it.1.disk_lies) {
-            self.switchover(database, successor);
+            self.steering.switchover(database, successor);
         }
         Err(Obstacle::NoOtherActive)
     }
@@ -185,7 +191,7 @@ impl Host {
         if works {
             self.prepare_to_close(database).await?;
         }
-        let others = self.other_copies(database, self.me()).await?;
+        let others = self.other_copies(database, self.node.me()).await?;
         let (leader, active) = others.active().ok_or(Obstacle::NoOtherActive)?;
         let is_on_its_way = |it: &CopyStatus| !it.caught_up && it.disk_trouble.is_none();
         if let Some((node, _)) = others.open().find(|it| is_on_its_way(it.1)) {
@@ -193,17 +199,20 @@ impl Host {
         } else if active.disk_trouble.is_some() {
             return Err(Obstacle::Unhealthy(leader));
         }
-        let record = (self.read_assignment(database).await).ok_or(Obstacle::NoCoordinator)?;
-        let is_alone = others.open().all(|it| it.0 == leader || !follows(it.1));
+        let record = (self.node.read_assignment(database).await).ok_or(Obstacle::NoCoordinator)?;
+        let is_alone = others.open().all(|it| it.0 == leader || !it.1.follows());
         if record.doubted || (record.serving(), record.epoch) != (Some(leader), active.epoch) {
             return Err(Obstacle::NoOtherActive);
-        } else if record.ackers.contains(&self.me()) && (works || !is_alone) {
+        } else if record.ackers.contains(&self.node.me()) && (works || !is_alone) {
             return Err(Obstacle::StillListed);
         }
         Ok(())
     }
 
-    pub(super) async fn move_without_files(&self, database: DatabaseId) -> Result<(), Obstacle> {
+    pub(super) async fn move_without_files(
+        self: &Arc<Self>,
+        database: DatabaseId,
+    ) -> Result<(), Obstacle> {
         self.choose_target(database, false).await?;
         let turn = self.take_turn_to_leave(database).await;
         match self.may_start_empty(database, self.works(database)).await {
@@ -212,37 +221,36 @@ impl Host {
             Err(obstacle) => return Err(obstacle),
         }
         // A trial, so that the copy does not close in vain again and again.
-        let host = self.clone();
-        let saving = blocking(move || host.0.volumes.change(|it| it.generation += 1));
+        let disks = self.clone();
+        let saving = blocking(move || disks.volumes.change(|it| it.generation += 1));
         saving.await.map_err(DiskRefusal::from)?;
         turn.depart(Departure::Empty).await
     }
 
     pub(crate) async fn await_departure(&self, database: DatabaseId) {
-        let mut departure = self.0.volumes.departure.subscribe();
+        let mut departure = self.volumes.departure.subscribe();
         let is_due = |it: &Option<DepartureOrder>| it.iter().any(|it| it.database == database);
         drop(departure.wait_for(is_due).await);
     }
 
     fn pick_up_order(&self, database: DatabaseId) -> Option<DepartureOrder> {
         let mut order = None;
-        (self.0.volumes.departure)
-            .send_modify(|it| order = it.take_if(|it| it.database == database));
+        (self.volumes.departure).send_modify(|it| order = it.take_if(|it| it.database == database));
         order
     }
 
     /// Returns whether the copy is closed, be it on another disk or the same. One that still has a
     /// request under way closes only if it leaves, since those files must not be opened again.
-    pub(crate) async fn leave_disk(&self, copy: &Arc<HostedCopy>) -> bool {
+    pub(crate) async fn leave_disk(self: &Arc<Self>, copy: &Arc<HostedCopy>) -> bool {
         let (database, is_open) = (copy.id, copy.change(None, |_| ()).is_some());
         let Some(order) = self.pick_up_order(database) else {
             return !is_open;
         };
         let has_worked = self.works(database);
         let is_tracked = matches!(&order.departure, Departure::WithFiles(it, _) if it.is_current());
-        copy.drive(self, [Work::Input(Input::Dismiss)]);
+        copy.drive(&self.copies, [Work::Input(Input::Dismiss)]);
         let closing = match is_open {
-            true => Some(timeout(CLOSE_TIMEOUT, lifecycle::run(self, copy)).await),
+            true => Some(timeout(CLOSE_TIMEOUT, timers::run(&self.copies, copy)).await),
             false => None,
         };
         let is_hung = matches!(closing, Some(Err(_)));
@@ -263,11 +271,11 @@ impl Host {
     /// Runs a step of opening the copy. `None` if the copy has another disk by now. The step may
     /// then still end, but on files that are never opened again.
     pub(crate) async fn unless_sent_off<T>(
-        &self,
+        self: &Arc<Self>,
         database: DatabaseId,
         step: impl Future<Output = T>,
     ) -> Option<T> {
-        let (volume, mut step) = (self.0.volumes.of(database), std::pin::pin!(step));
+        let (volume, mut step) = (self.volumes.of(database), std::pin::pin!(step));
         if let Ok(done) = timeout(SLOW_OPENING_AFTER, &mut step).await {
             return Some(done);
         }
@@ -310,12 +318,16 @@ impl Host {
     }
 
     /// The copy must have stopped. If it `has_worked` until then, its old files are deleted in time.
-    async fn start_empty(&self, database: DatabaseId, has_worked: bool) -> Result<(), Obstacle> {
+    async fn start_empty(
+        self: &Arc<Self>,
+        database: DatabaseId,
+        has_worked: bool,
+    ) -> Result<(), Obstacle> {
         self.await_leave_for_new_id(database, has_worked).await?;
         let to = self.choose_target(database, false).await?;
-        let (host, from) = (self.clone(), self.0.volumes.of(database));
+        let (disks, from) = (self.clone(), self.volumes.of(database));
         blocking(move || {
-            host.0
+            disks
                 .volumes
                 .change(|manifest| {
                     if to.is_folder_claimed(database) {
@@ -326,7 +338,7 @@ impl Host {
                     Ok(())
                 })
                 .map_err(DiskRefusal::from)??;
-            host.note_departure(database, &from, "where the active fills it");
+            disks.note_departure(database, &from, "where the active fills it");
             Ok(())
         })
         .await
@@ -340,6 +352,8 @@ impl Host {
         old.note_opening(database, true);
         old.uncopyable.lock().remove(&database);
         // Nothing waits for this, since that disk may hang.
-        self.0.runtime.spawn_blocking(move || old.release(database));
+        self.node
+            .runtime
+            .spawn_blocking(move || old.release(database));
     }
 }

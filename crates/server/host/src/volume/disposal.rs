@@ -1,159 +1,133 @@
-//! The one place where a copy's files are deleted. That takes a [`Verdict`], and files whose history
-//! the database lacks are set aside instead.
-//!
-//! Their pages must have been read right elsewhere too. A copy that has moved to another node asks
-//! for that itself (`candor_replica`'s `dismissed`). For an old copy, the node verifies the new one.
+//! The one place where a copy's files are deleted. That takes a [`SpareProof`], and files whose history
+//! the database lacks are set aside instead. The rules are in `candor_replica`'s `removal`.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use candor_disk::DatabaseId;
-use candor_replica::{Assignment, Chore, EpochHistory, RoleName};
-use candor_store::{LogPoint, Position};
+use candor_replica::{Chore, Clearance, DataFolderId, ReadFiles, SpareProof, Verdict};
+use candor_store::Position;
 use tokio::time::timeout;
 
+use super::Disks;
 use super::inventory::Finding;
 use super::presence::Presence;
-use super::{Volume, Volumes, blocking, mirror};
-use crate::lifecycle::store_config;
+use super::{Volume, blocking, mirror};
 use crate::set_aside::read_contents;
 use crate::wire::{Question, Response};
-use crate::{CopyReport, Host};
 
 const HISTORY_TIMEOUT: Duration = Duration::from_secs(2);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// Reading a disk that fails can stall it for seconds.
 const LOOKS_BETWEEN_RETRIES: u64 = 10;
 
-/// What a copy's files hold.
-pub(crate) enum Contents {
-    /// Neither log nor pages.
-    Nothing,
-    Log(LogPoint, EpochHistory),
-    /// Their root or map is beyond use, or they are another cluster's.
-    Unknown,
-}
-
-pub(crate) enum Verdict {
-    Spare(SpareProof),
-    /// They may hold mail that the database has given up.
-    SetAside,
-}
-
-/// The database's present history has all that the files hold. Only [`Host::judge`] makes one.
-pub(crate) struct SpareProof(DatabaseId);
-
 impl Volume {
-    /// It blocks. A crash leaves the files whole or absent.
-    fn delete_copy(&self, proof: SpareProof) -> io::Result<()> {
-        let database = proof.database();
+    /// It blocks. A crash leaves the files whole or absent. `folder` is what lies at its path now.
+    fn delete_copy(&self, proof: SpareProof, folder: DataFolderId) -> io::Result<()> {
+        let database = proof.database_in(folder).map_err(io::Error::other)?;
         self.release(database);
-        self.folders.remove_copy(proof)?;
+        self.folders.remove_copy(proof, folder)?;
         self.copy_folders.lock().remove(&database);
         Ok(())
     }
 }
 
-impl SpareProof {
-    pub fn database(&self) -> DatabaseId {
-        self.0
-    }
-}
-
-impl Volumes {
+impl Disks {
     /// It blocks. The copy must be closed.
-    pub fn remove_copy(&self, proof: SpareProof) -> io::Result<()> {
-        let database = proof.database();
-        self.of(database).delete_copy(proof)?;
-        self.change(|it| _ = it.homes.remove(&database))
-    }
-}
-
-impl Host {
-    /// `record` must have just been read from the coordinator. `None` if its active does not answer.
-    pub(crate) async fn judge(
-        &self,
-        database: DatabaseId,
-        record: &Assignment,
-        contents: Contents,
-    ) -> Option<Verdict> {
-        let asking = self.ask(record.active, Question::History(database));
-        let Ok(Response::History(kept)) = timeout(HISTORY_TIMEOUT, asking).await else {
-            return None;
+    pub(crate) fn remove_copy(&self, database: DatabaseId, proof: SpareProof) -> io::Result<()> {
+        let volume = self.volumes.of(database);
+        // As `folder_for` finds it.
+        let folder = match self
+            .volumes
+            .home(database)
+            .filter(|_| !self.volumes.is_single())
+        {
+            Some(home) => (self.volumes.identify(&volume)).map(|it| DataFolderId(it.0 ^ home.salt)),
+            None => (self.node.identify_folder)(),
         };
-        let is_spare = match contents {
-            Contents::Nothing => true,
-            Contents::Log(end, own) => record.has_history_of(end) && kept.includes(&own),
-            Contents::Unknown => false,
-        };
-        Some(match is_spare {
-            true => Verdict::Spare(SpareProof(database)),
-            false => Verdict::SetAside,
-        })
+        volume.delete_copy(proof, folder.map_err(io::Error::other)?)?;
+        self.volumes.change(|it| _ = it.homes.remove(&database))
     }
 
-    /// The database's record, if this node's copy is whole, and the active has an acker and lacks no page.
-    async fn record_if_whole(&self, database: DatabaseId) -> Option<Assignment> {
+    /// `None` if the active does not answer.
+    pub(crate) async fn judge(&self, clearance: &Clearance, files: &ReadFiles) -> Option<Verdict> {
+        let asking = (self.peers).ask(clearance.record().active, Question::History(files.database));
+        match timeout(HISTORY_TIMEOUT, asking).await {
+            Ok(Response::History(kept)) => Some(clearance.judge(files, &kept)),
+            _ => None,
+        }
+    }
+
+    async fn clear_old_files(&self, database: DatabaseId) -> Option<Clearance> {
+        // By the record as last seen, to spare the coordinator a read.
         self.has_whole_copy(database).then_some(())?;
-        let record = self.read_assignment(database).await?;
-        let copy = self.report(record.active).await?.copies.remove(&database)?;
-        let is_whole = matches!(copy, CopyReport::Open(active)
-            if (active.role, active.epoch) == (RoleName::Active, record.epoch)
-                && active.pages_pending == 0
-                && active.passives.iter().any(|it| it.is_acker));
-        (is_whole && !record.doubted).then_some(record)
+        let (record, active) = self.peers.read_record_and_active(database).await?;
+        let own = self.status_of(database);
+        Clearance::for_old_files(self.node.me(), own.as_deref(), record, &active)
     }
 
     pub(super) async fn reads_every_page_right(&self, database: DatabaseId) -> bool {
         let (through, verify) = (Position(0), true);
-        let report = self.chore(self.me(), database, Chore { through, verify });
+        let report = self
+            .peers
+            .chore(self.node.me(), database, Chore { through, verify });
         report.await.is_some_and(|it| it.unrepairable == 0)
     }
 
     /// Does nothing while the proof is lacking. The files of a copy that had stopped working are
     /// never deleted, since a write to them may still be under way.
     async fn dispose_of_old_copy(
-        &self,
+        self: &Arc<Self>,
         volume: &Arc<Volume>,
         database: DatabaseId,
     ) -> io::Result<()> {
-        let (host, key) = (self.clone(), (database, volume.number));
-        let may_be_deleted = host.0.volumes.manifest.read().old_copies.contains(&key);
-        let Some(record) = self.record_if_whole(database).await else {
+        let (disks, key) = (self.clone(), (database, volume.number));
+        let may_be_deleted = disks.volumes.manifest.read().old_copies.contains(&key);
+        let Some(clearance) = self.clear_old_files(database).await else {
             return Ok(());
         };
         let (config, folder) = (
-            store_config(self, database),
+            self.node.store_config(database),
             volume.folders.of_copy(database),
         );
         let read = move || read_contents(&folder, config);
-        let has_nothing = matches!(blocking(read.clone()).await?, Contents::Nothing);
-        let is_hosted = record.hosts().any(|it| it == self.me());
-        if is_hosted && !has_nothing && !self.reads_every_page_right(database).await {
+        let (me, contents) = (self.node.me(), blocking(read.clone()).await?);
+        let is_verified = clearance.wants_verification(me, &contents);
+        if is_verified && !self.reads_every_page_right(database).await {
             return Ok(());
         }
         // Until now the copy could have come back to these files, so they are read again.
         let claimed = volume.clone();
         let reading = blocking(move || {
-            let volumes = &host.0.volumes;
+            let volumes = &disks.volumes;
+            let folder = volumes.identify(&claimed).map_err(io::Error::other)?;
             let (claim, contents) = (volumes.claim_folder(&claimed, database), read()?);
             volumes.identify(&claimed).map_err(io::Error::other)?;
-            io::Result::Ok(claim.map(|it| (it, contents)))
+            io::Result::Ok(claim.map(|it| {
+                (
+                    it,
+                    ReadFiles {
+                        database,
+                        folder,
+                        contents,
+                    },
+                )
+            }))
         });
-        if let Some((claim, contents)) = reading.await?
-            && has_nothing == matches!(contents, Contents::Nothing)
-            && let Some(record) = self.record_if_whole(database).await
-            && let Some(verdict) = self.judge(database, &record, contents).await
+        if let Some((claim, files)) = reading.await?
+            && let Some(clearance) = self.clear_old_files(database).await
+            && (is_verified || !clearance.wants_verification(me, &files.contents))
+            && let Some(verdict) = self.judge(&clearance, &files).await
         {
-            let host = self.clone();
+            let disks = self.clone();
             return blocking(move || {
-                let (volumes, volume) = (&host.0.volumes, &claim.volume);
-                volumes.identify(volume).map_err(io::Error::other)?;
+                let (volumes, volume) = (&disks.volumes, &claim.volume);
+                let folder = volumes.identify(volume).map_err(io::Error::other)?;
                 match verdict {
-                    Verdict::Spare(proof) if may_be_deleted => volume.delete_copy(proof)?,
+                    Verdict::Spare(proof) if may_be_deleted => volume.delete_copy(proof, folder)?,
                     Verdict::Spare(_) => volume.note_finding(database, Finding::Spare),
-                    Verdict::SetAside => host.set_old_copy_aside(volume, database)?,
+                    Verdict::SetAside => disks.set_old_copy_aside(volume, database)?,
                 }
                 volumes.change(|it| _ = it.old_copies.remove(&key))?;
                 volumes.save_inventory(volume)
@@ -173,25 +147,24 @@ impl Host {
             path.display()
         );
         tracing::error!("database {database}: {detail}");
-        self.0.recorder.data_loss(database, "diverged", detail);
+        self.node.recorder.data_loss(database, "diverged", detail);
         Ok(())
     }
 }
 
 /// Each disk has its own task, so that one which hangs holds up no other.
-pub(super) async fn keep_disposing(host: Host, volume: Arc<Volume>) {
-    let volumes = &host.0.volumes;
+pub(super) async fn keep_disposing(disks: Arc<Disks>, volume: Arc<Volume>) {
+    let volumes = &disks.volumes;
     drop(volumes.is_several.subscribe().wait_for(|&it| it).await);
     for look in 0_u64.. {
         candor_cluster::sleep_aligned(LOOK_EVERY).await;
         if *volume.presence.borrow() != Presence::There {
             continue;
         }
-        let (saver, saved) = (host.clone(), volume.clone());
+        let (saver, saved) = (disks.clone(), volume.clone());
         // After a failure the next round tries again.
         _ = blocking(move || {
             saver
-                .0
                 .volumes
                 .save_inventory(&saved)
                 .and(mirror::discard_abandoned(&saved))
@@ -211,7 +184,7 @@ pub(super) async fn keep_disposing(host: Host, volume: Arc<Volume>) {
             if !is_due {
                 continue;
             }
-            let mut disposing = std::pin::pin!(host.dispose_of_old_copy(&volume, database));
+            let mut disposing = std::pin::pin!(disks.dispose_of_old_copy(&volume, database));
             let outcome = loop {
                 match timeout(super::presence::LOOK_TIMEOUT, &mut disposing).await {
                     Ok(outcome) => break outcome,

@@ -26,11 +26,15 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
+use crate::copies::Copies;
 use crate::disk::DiskQueue;
+use crate::node_state::NodeState;
+use crate::peers::Peers;
 use crate::placements::CopyFolders;
+use crate::restoring::Restoring;
 use crate::set_aside::SetAside;
+use crate::steering::Steering;
 use departure::DepartureOrder;
-pub(crate) use disposal::{Contents, SpareProof, Verdict};
 use inventory::Finding;
 use manifest::{DiskEntry, Duty, Home, Manifest};
 pub use orders::{DiskOrder, DiskRefusal};
@@ -53,6 +57,16 @@ pub type IdentifyDisk =
 /// Makes the means to reach a disk at a path, without touching it. Those that it made for that
 /// number before open no more files.
 pub type AttachDisk = Box<dyn Fn(DiskNumber, &Path) -> (Arc<dyn Disk>, IdentifyDisk) + Send + Sync>;
+
+/// Watches this node's disks, and decides which of them has each copy.
+pub struct Disks {
+    pub(crate) node: Arc<NodeState>,
+    pub(crate) peers: Arc<Peers>,
+    pub(crate) copies: Arc<Copies>,
+    pub(crate) steering: Arc<Steering>,
+    pub(crate) volumes: Arc<Volumes>,
+    pub(crate) restoring: Option<Arc<Restoring>>,
+}
 
 pub(crate) struct Volume {
     pub number: DiskNumber,

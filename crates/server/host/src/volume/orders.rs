@@ -8,10 +8,10 @@ use candor_disk::DatabaseId;
 use candor_replica::{DataFolderId, NodeId};
 use serde::{Deserialize, Serialize};
 
+use super::Disks;
 use super::manifest::{Duty, Home, LastSeen, numbered};
 use super::presence::{LOOK_TIMEOUT, NO_ANSWER, Presence};
 use super::{DiskNumber, FIRST_DISK, MAX_DISKS, Volume, blocking};
-use crate::Host;
 use crate::peers::Asker;
 use crate::wire::{Question, Response};
 
@@ -58,7 +58,7 @@ impl From<io::Error> for DiskRefusal {
     }
 }
 
-impl Host {
+impl Disks {
     /// Returns once the node has saved the order. Giving it again does no harm.
     pub async fn order_disk(
         &self,
@@ -66,46 +66,50 @@ impl Host {
         disk: DiskNumber,
         order: DiskOrder,
     ) -> Result<(), DiskRefusal> {
-        let asking = self.ask(node, Question::Disk(disk, order));
+        let asking = self.peers.ask(node, Question::Disk(disk, order));
         match tokio::time::timeout(ORDER_TIMEOUT, asking).await {
             Ok(Response::Disk(outcome)) => outcome,
             _ => Err(DiskRefusal::NoAnswer),
         }
     }
 
-    pub(crate) fn obey_disk_order(&self, disk: DiskNumber, order: DiskOrder, asker: Asker) {
-        let host = self.clone();
-        self.0.runtime.spawn(async move {
-            let worker = host.clone();
+    pub(crate) fn obey_disk_order(
+        self: &Arc<Self>,
+        disk: DiskNumber,
+        order: DiskOrder,
+        asker: Asker,
+    ) {
+        let disks = self.clone();
+        self.node.runtime.spawn(async move {
+            let worker = disks.clone();
             let outcome = match order {
-                DiskOrder::Add => host.add_disk(disk, false).await,
-                DiskOrder::Replace => host.add_disk(disk, true).await,
+                DiskOrder::Add => disks.add_disk(disk, false).await,
+                DiskOrder::Replace => disks.add_disk(disk, true).await,
                 DiskOrder::Retire => blocking(move || worker.retire_disk(disk)).await,
                 DiskOrder::Forget => blocking(move || worker.forget_disk(disk)).await,
             };
-            host.respond(asker, Response::Disk(outcome));
+            disks.peers.respond(asker, Response::Disk(outcome));
         });
     }
 
-    async fn add_disk(&self, disk: DiskNumber, is_replaced: bool) -> Result<(), DiskRefusal> {
+    async fn add_disk(
+        self: &Arc<Self>,
+        disk: DiskNumber,
+        is_replaced: bool,
+    ) -> Result<(), DiskRefusal> {
         if !(FIRST_DISK..=MAX_DISKS).contains(&disk) {
             return Err(DiskRefusal::BadNumber);
-        } else if self
-            .0
-            .restoring
-            .as_ref()
-            .is_some_and(|it| it.is_unfinished())
-        {
+        } else if self.restoring.as_ref().is_some_and(|it| it.is_unfinished()) {
             return Err(DiskRefusal::Restoring);
         }
-        let host = self.clone();
-        let examining = blocking(move || host.examine_disk(disk, is_replaced));
+        let disks = self.clone();
+        let examining = blocking(move || disks.examine_disk(disk, is_replaced));
         let examined = tokio::time::timeout(LOOK_TIMEOUT, examining).await;
         let (volume, id) = examined.map_err(|_| DiskRefusal::Unusable(NO_ANSWER.into()))??;
-        let host = self.clone();
-        blocking(move || host.take_up_disk(volume, id)).await?;
+        let disks = self.clone();
+        blocking(move || disks.take_up_disk(volume, id)).await?;
         // So that the next status raises no alarm for it.
-        let mut presence = self.0.volumes.get(disk).presence.subscribe();
+        let mut presence = self.volumes.get(disk).presence.subscribe();
         let looking = presence.wait_for(|it| *it == Presence::There);
         drop(tokio::time::timeout(LOOK_TIMEOUT / 2, looking).await);
         Ok(())
@@ -117,7 +121,7 @@ impl Host {
         disk: DiskNumber,
         is_replaced: bool,
     ) -> Result<(Arc<Volume>, Option<DataFolderId>), DiskRefusal> {
-        let volumes = &self.0.volumes;
+        let volumes = &self.volumes;
         let before = volumes.manifest.read().clone();
         let known = before.disks.get(&disk).copied();
         let entry = known.unwrap_or_default();
@@ -145,11 +149,11 @@ impl Host {
     }
 
     fn take_up_disk(
-        &self,
+        self: &Arc<Self>,
         mut volume: Arc<Volume>,
         id: Option<DataFolderId>,
     ) -> Result<(), DiskRefusal> {
-        let (volumes, disk) = (&self.0.volumes, volume.number);
+        let (volumes, disk) = (&self.volumes, volume.number);
         let _ordering = volumes.ordering.lock();
         let known = volumes.manifest.read().disks.get(&disk).copied();
         if known.is_some() && volumes.is_single() {
@@ -173,7 +177,9 @@ impl Host {
                     disk: FIRST_DISK,
                     salt: 0,
                 };
-                manifest.homes.extend(self.hosted().map(|it| (it, home)));
+                manifest
+                    .homes
+                    .extend(self.copies.hosted().map(|it| (it, home)));
             }
             manifest.disks.insert(disk, entry);
         });
@@ -187,7 +193,7 @@ impl Host {
     }
 
     fn forget_disk(&self, disk: DiskNumber) -> Result<(), DiskRefusal> {
-        let volumes = &self.0.volumes;
+        let volumes = &self.volumes;
         let volume = volumes.all().into_iter().find(|it| it.number == disk);
         let volume = volume.ok_or(DiskRefusal::NoSuchDisk)?;
         if matches!(
@@ -212,7 +218,7 @@ impl Host {
     }
 
     pub(super) fn retire_disk(&self, disk: DiskNumber) -> Result<(), DiskRefusal> {
-        let volumes = &self.0.volumes;
+        let volumes = &self.volumes;
         let _ordering = volumes.ordering.lock();
         let before = volumes.manifest.read().clone();
         if before.disks.get(&disk).ok_or(DiskRefusal::NoSuchDisk)?.duty == Duty::Retire {

@@ -9,9 +9,10 @@ use candor_process::small_file;
 use candor_replica::DataFolderId;
 use tokio::time::timeout;
 
+use super::Disks;
 use super::manifest::Manifest;
 use super::{Volume, blocking, disposal};
-use crate::{Host, incidents, space};
+use crate::{incidents, space};
 
 const LOOK_AT_DISK_EVERY: Duration = Duration::from_secs(1);
 const LOOK_AT_DATA_FOLDER_EVERY: Duration = Duration::from_secs(2);
@@ -58,16 +59,16 @@ impl Volume {
     }
 }
 
-impl Host {
+impl Disks {
     /// Call it once for each disk, before a copy opens there.
-    pub(crate) fn watch_volume(&self, volume: &Arc<Volume>) {
-        if !self.0.volumes.is_single() {
-            self.0.volumes.each_pacer(|it| it.gauge_apart());
+    pub(crate) fn watch_volume(self: &Arc<Self>, volume: &Arc<Volume>) {
+        if !self.volumes.is_single() {
+            self.volumes.each_pacer(|it| it.gauge_apart());
         }
-        volume.spawn_until_replaced(incidents::keep_spell(self.clone(), volume.clone()));
-        volume.spawn_until_replaced(space::watch(self.clone(), volume.clone()));
+        volume.spawn_until_replaced(incidents::keep_spell(self.node.clone(), volume.clone()));
+        volume.spawn_until_replaced(space::watch(self.node.clone(), volume.clone()));
         volume.spawn_until_replaced(disposal::keep_disposing(self.clone(), volume.clone()));
-        match volume.path == self.0.volumes.data_folder {
+        match volume.path == self.volumes.data_folder {
             true => volume.spawn_until_replaced(watch_data_folder(self.clone(), volume.clone())),
             false => volume.spawn_until_replaced(watch_disk(self.clone(), volume.clone())),
         }
@@ -76,7 +77,7 @@ impl Host {
     /// Ends once a folder in which the copy was opened is no longer at its path. Its open files may
     /// still work, but the next start would not find them.
     pub(crate) async fn await_loss_of_disk(&self, database: DatabaseId, opened_in: OpenedIn) {
-        let volumes = &self.0.volumes;
+        let volumes = &self.volumes;
         let volume = volumes.of(database);
         let (mut presence, mut data_folder) = (
             volume.presence.subscribe(),
@@ -100,7 +101,7 @@ impl Host {
     /// It blocks. If another folder has been mounted there, all copies open again. If that one
     /// lists other disks, the node starts again.
     pub(crate) fn identify_data_folder(&self) -> Result<DataFolderId, String> {
-        let (volumes, id) = (&self.0.volumes, (self.0.identify_folder)()?);
+        let (volumes, id) = (&self.volumes, (self.node.identify_folder)()?);
         let last = *volumes.data_folder_id.borrow();
         if last.is_some_and(|it| it != id) {
             let _changing = volumes.changing.lock();
@@ -117,26 +118,26 @@ impl Host {
 
     /// Ends if a data folder with other disks has been mounted. The node must then start again.
     pub async fn await_other_disks(&self) {
-        self.0.volumes.has_other_disks.notified().await;
+        self.volumes.has_other_disks.notified().await;
     }
 }
 
 /// Whatever is mounted at the data folder is used, so that one is never missing.
-async fn watch_data_folder(host: Host, volume: Arc<Volume>) {
+async fn watch_data_folder(disks: Arc<Disks>, volume: Arc<Volume>) {
     let mut known = None;
     loop {
-        let (host, looked_at) = (host.clone(), volume.clone());
+        let (disks, looked_at) = (disks.clone(), volume.clone());
         known = blocking(move || {
             // After an error the last list stands.
             _ = looked_at.list_files(|| true);
-            incidents::recall_spell(&host, &looked_at);
+            incidents::recall_spell(&disks.node, &looked_at);
             let inode = std::fs::metadata(&looked_at.path)
                 .map(|it| Inode::of(&it))
                 .ok();
             // The copies are in no hurry to leave their files for a bare mount point.
             let is_taken_up = inode != known
                 && matches!(looked_at.path.join(OWNER_FILE).try_exists(), Ok(true))
-                && host.identify_data_folder().is_ok();
+                && disks.identify_data_folder().is_ok();
             if is_taken_up { inode } else { known }
         })
         .await;
@@ -147,10 +148,10 @@ async fn watch_data_folder(host: Host, volume: Arc<Volume>) {
     }
 }
 
-async fn watch_disk(host: Host, volume: Arc<Volume>) {
+async fn watch_disk(disks: Arc<Disks>, volume: Arc<Volume>) {
     loop {
-        let (host, looked_at) = (host.clone(), volume.clone());
-        let mut looking = std::pin::pin!(blocking(move || look_at_disk(&host, &looked_at)));
+        let (disks, looked_at) = (disks.clone(), volume.clone());
+        let mut looking = std::pin::pin!(blocking(move || look_at_disk(&disks, &looked_at)));
         let note = |presence: Presence| {
             if volume.presence.send_replace(presence.clone()) != presence
                 && let Presence::Failing(problem) | Presence::Missing(problem) = presence
@@ -169,20 +170,20 @@ async fn watch_disk(host: Host, volume: Arc<Volume>) {
     }
 }
 
-fn look_at_disk(host: &Host, volume: &Volume) -> Presence {
-    if let Err(problem) = host.0.volumes.identify(volume) {
+fn look_at_disk(disks: &Arc<Disks>, volume: &Volume) -> Presence {
+    if let Err(problem) = disks.volumes.identify(volume) {
         return Presence::Missing(problem);
     }
     if volume.pacer.space().report().is_none() {
         volume.pacer.space().sample(&*volume.disk());
     }
-    incidents::recall_spell(host, volume);
+    incidents::recall_spell(&disks.node, volume);
     // The kernel knows names by heart. Only a read shows that a disk without copies hangs.
     let owner = small_file::read(&volume.path.join(OWNER_FILE));
     if owner.is_err_and(|it| it.kind() == std::io::ErrorKind::TimedOut) {
         return Presence::Failing(NO_ANSWER.into());
     }
-    match volume.list_files(|| host.0.volumes.identify(volume).is_ok()) {
+    match volume.list_files(|| disks.volumes.identify(volume).is_ok()) {
         Ok(()) => Presence::There,
         Err(error) => Presence::Failing(format!("it cannot be listed: {error}")),
     }

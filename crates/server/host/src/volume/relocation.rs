@@ -11,13 +11,14 @@ use candor_store::PAGE_BYTES;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
+use super::Disks;
 use super::choice::load;
 use super::departure::Obstacle;
 use super::manifest::{Duty, Manifest};
 use super::mirror::MirrorError;
 use super::presence::Presence;
 use super::{DiskNumber, Volume, blocking};
-use crate::{CopyReport, Host};
+use crate::CopyReport;
 
 const FAULT_TIME_SAVES: u32 = 16;
 const ROUND_PAUSE_MS: u64 = 250;
@@ -37,7 +38,7 @@ struct FaultTime {
 }
 
 struct Relocation {
-    host: Host,
+    disks: Arc<Disks>,
     retire_after: Duration,
     faults: BTreeMap<DiskNumber, FaultTime>,
     broken_since: BTreeMap<(DatabaseId, DiskNumber), Instant>,
@@ -46,11 +47,11 @@ struct Relocation {
 }
 
 /// Retires each disk that has been at fault for `retire_after`, and moves the copies that must move.
-pub(crate) async fn keep_relocating(host: Host, retire_after: Duration) {
-    let volumes = &host.0.volumes;
+pub(crate) async fn keep_relocating(disks: Arc<Disks>, retire_after: Duration) {
+    let volumes = &disks.volumes;
     drop(volumes.is_several.subscribe().wait_for(|&it| it).await);
     let mut relocation = Relocation {
-        host: host.clone(),
+        disks: disks.clone(),
         retire_after,
         faults: BTreeMap::new(),
         broken_since: BTreeMap::new(),
@@ -70,21 +71,21 @@ pub(crate) async fn keep_relocating(host: Host, retire_after: Duration) {
 impl Relocation {
     /// A copy that opens only to fail again stays broken.
     fn note_broken_copies(&mut self) {
-        let host = &self.host;
+        let disks = &self.disks;
         self.broken_since.retain(|&(id, disk), _| {
-            host.0.volumes.home(id).is_some_and(|it| it.disk == disk)
-                && (host.is_broken(id) || !host.has_whole_copy(id))
+            disks.volumes.home(id).is_some_and(|it| it.disk == disk)
+                && (disks.is_broken(id) || !disks.has_whole_copy(id))
         });
-        for id in host.0.volumes.databases() {
-            if host.is_broken(id) {
-                (self.broken_since.entry((id, host.disk_of(id)))).or_insert_with(Instant::now);
+        for id in disks.volumes.databases() {
+            if disks.is_broken(id) {
+                (self.broken_since.entry((id, disks.disk_of(id)))).or_insert_with(Instant::now);
             }
         }
     }
 
     async fn retire_if_overdue(&mut self, volume: &Volume) {
-        let (host, disk) = (self.host.clone(), volume.number);
-        let (entry, now) = (host.0.volumes.manifest.read().disks[&disk], Instant::now());
+        let (disks, disk) = (self.disks.clone(), volume.number);
+        let (entry, now) = (disks.volumes.manifest.read().disks[&disk], Instant::now());
         let saved = Duration::from_secs(entry.faulty_seconds);
         let time = self.faults.entry(disk).or_insert(FaultTime {
             lasted: saved,
@@ -94,14 +95,14 @@ impl Relocation {
         let step = now - std::mem::replace(&mut time.looked_at, now);
         let is_faulty = entry.duty != Duty::Retire
             && *volume.presence.borrow() != Presence::Unseen
-            && host.fault_of(volume).is_some();
+            && disks.fault_of(volume).is_some();
         if is_faulty {
             (time.lasted, time.last_faulty_at) = (time.lasted + step, now);
         } else if entry.duty == Duty::Retire || now - time.last_faulty_at > self.retire_after / 4 {
             time.lasted = Duration::ZERO;
         }
         if is_faulty && time.lasted >= self.retire_after {
-            if let Err(why) = blocking(move || host.retire_disk(disk)).await {
+            if let Err(why) = blocking(move || disks.retire_disk(disk)).await {
                 // Those of its copies that fit still go, and the planner moves the rest to other nodes.
                 tracing::warn!("disk {disk} is at fault, and cannot be retired: {why}");
             }
@@ -111,23 +112,23 @@ impl Relocation {
             let note =
                 move |it: &mut Manifest| it.disks.entry(disk).or_default().faulty_seconds = seconds;
             // After a failure the next round tries again.
-            _ = blocking(move || host.0.volumes.change(note)).await;
+            _ = blocking(move || disks.volumes.change(note)).await;
         }
     }
 
     async fn relocate_for(&mut self, volume: &Arc<Volume>) {
-        let (host, disk) = (self.host.clone(), volume.number);
-        let duty = host.0.volumes.duty(disk);
-        let mut wanted = Vec::from_iter(host.0.volumes.manifest.read().copies_on(disk));
+        let (disks, disk) = (self.disks.clone(), volume.number);
+        let duty = disks.volumes.duty(disk);
+        let mut wanted = Vec::from_iter(disks.volumes.manifest.read().copies_on(disk));
         wanted.retain(|&id| {
             let since = self.broken_since.get(&(id, disk));
             let is_overdue = since.is_some_and(|it| it.elapsed() >= self.retire_after);
-            duty == Duty::Retire || (is_overdue && host.is_broken(id))
+            duty == Duty::Retire || (is_overdue && disks.is_broken(id))
         });
-        if duty == Duty::Fill && host.fault_of(volume).is_none() {
-            let share = host.copies_to_fill(volume);
+        if duty == Duty::Fill && disks.fault_of(volume).is_none() {
+            let share = disks.copies_to_fill(volume);
             if share.is_empty() && self.on_its_way().is_none() {
-                host.end_filling(disk).await;
+                disks.end_filling(disk).await;
             }
             wanted.extend(share);
         }
@@ -143,20 +144,20 @@ impl Relocation {
 
     /// What holds it up is noted for `volume`, for whose sake the copy moves.
     async fn relocate(&mut self, database: DatabaseId, volume: &Arc<Volume>) {
-        let host = self.host.clone();
+        let disks = self.disks.clone();
         let obstacle = if self.working_move.iter().any(|it| it.0 == database) {
             return;
-        } else if !host.works(database) {
-            match host.is_broken(database) {
-                true => host.move_without_files(database).await.err(),
-                false => Some(Obstacle::Behind(host.me())),
+        } else if !disks.works(database) {
+            match disks.is_broken(database) {
+                true => disks.move_without_files(database).await.err(),
+                false => Some(Obstacle::Behind(disks.node.me())),
             }
         } else if let Some(other) = self.on_its_way()
             && (other != database || self.working_move.is_some())
         {
             Some(Obstacle::Queued(other))
         } else {
-            let moving = tokio::spawn(move_working_copy(host, database, volume.clone()));
+            let moving = tokio::spawn(move_working_copy(disks, database, volume.clone()));
             self.working_move = Some((database, moving));
             // One that is refused at once must not keep the others from being tried.
             if let Some((_, moving)) = &mut self.working_move
@@ -171,42 +172,34 @@ impl Relocation {
 
     /// A working copy that is changing disks, or has done so and is not whole yet.
     fn on_its_way(&self) -> Option<DatabaseId> {
-        let (host, moving) = (&self.host, self.working_move.as_ref().map(|it| it.0));
-        let old = host.0.volumes.manifest.read().old_copies.clone();
-        let is_arriving = |&id: &DatabaseId| !host.has_whole_copy(id) && !host.is_broken(id);
+        let (disks, moving) = (&self.disks, self.working_move.as_ref().map(|it| it.0));
+        let old = disks.volumes.manifest.read().old_copies.clone();
+        let is_arriving = |&id: &DatabaseId| !disks.has_whole_copy(id) && !disks.is_broken(id);
         moving.or_else(|| old.into_iter().map(|it| it.0).find(is_arriving))
     }
 }
 
-async fn move_working_copy(host: Host, database: DatabaseId, reason: Arc<Volume>) {
-    let from = host.0.volumes.of(database);
+async fn move_working_copy(disks: Arc<Disks>, database: DatabaseId, reason: Arc<Volume>) {
+    let from = disks.volumes.of(database);
     let moving = async {
-        if (host.is_broken(database) && !host.only_lies(&from))
+        if (disks.is_broken(database) && !disks.only_lies(&from))
             || from.uncopyable.lock().contains(&database)
         {
-            return host.move_without_files(database).await;
+            return disks.move_without_files(database).await;
         }
-        host.can_spare_copy(database, host.me()).await?;
-        let to = host.choose_target(database, true).await?;
+        disks.can_spare_copy(database, disks.node.me()).await?;
+        let to = disks.choose_target(database, true).await?;
         reason.note_obstacle(database, None);
-        match host.move_with_files(database, to, &reason).await {
+        match disks.move_with_files(database, to, &reason).await {
             Err(Obstacle::Copying(why @ MirrorError::Source(_))) => {
                 tracing::error!("database {database}, on disk {}: {why}", from.number);
                 from.uncopyable.lock().insert(database);
-                host.move_without_files(database).await
+                disks.move_without_files(database).await
             }
             outcome => outcome,
         }
     };
     reason.note_obstacle(database, moving.await.err().as_ref());
-}
-
-pub(super) fn follows(copy: &CopyStatus) -> bool {
-    copy.caught_up && copy.disk_trouble.is_none()
-}
-
-pub(super) fn is_whole(copy: &CopyStatus) -> bool {
-    follows(copy) && !copy.seeding && copy.pages_pending == 0
 }
 
 impl Volume {
@@ -222,35 +215,34 @@ impl Volume {
     }
 }
 
-impl Host {
+impl Disks {
     pub(super) fn status_of(&self, database: DatabaseId) -> Option<Box<CopyStatus>> {
-        match self.0.copies.get(&database)?.report() {
+        match self.copies.get(&database)?.report() {
             CopyReport::Open(status) => Some(status),
             CopyReport::Closed(_) => None,
         }
     }
 
     pub(super) fn works(&self, database: DatabaseId) -> bool {
-        self.status_of(database).is_some_and(|it| follows(&it))
+        self.status_of(database).is_some_and(|it| it.follows())
     }
 
     /// Also true if the copy has moved on to another node.
     pub(super) fn has_whole_copy(&self, database: DatabaseId) -> bool {
-        !self.hosts(database).contains(&self.me())
-            || (self.status_of(database))
-                .is_some_and(|it| is_whole(&it) && it.pages_unconfirmed == 0)
+        !self.node.hosts(database).contains(&self.node.me())
+            || (self.status_of(database)).is_some_and(|it| it.is_whole_on_disk())
     }
 
     pub(super) fn copy_bytes(&self, copy: Option<&CopyStatus>) -> u64 {
         let pages = copy.map_or(0, |it| u64::from(it.scrubbed.1));
-        pages * PAGE_BYTES as u64 + self.layout().log_bytes
+        pages * PAGE_BYTES as u64 + self.node.layout().log_bytes
     }
 
     /// Whether its disk may keep the copy from ever catching up.
     pub(super) fn is_broken(&self, database: DatabaseId) -> bool {
-        let volume = self.0.volumes.of(database);
+        let volume = self.volumes.of(database);
         let is_unopened = volume.unopened.lock().contains(&database);
-        let is_retiring = self.0.volumes.duty(volume.number) == Duty::Retire;
+        let is_retiring = self.volumes.duty(volume.number) == Duty::Retire;
         let is_seen = *volume.presence.borrow() != Presence::Unseen;
         is_unopened
             || (is_retiring && volume.slow_to_open.lock().contains(&database))
@@ -260,15 +252,15 @@ impl Host {
 
     /// Whether it is being retired, and has no fault but its lies. Its files can then be copied.
     pub(super) fn only_lies(&self, volume: &Volume) -> bool {
-        self.0.volumes.duty(volume.number) == Duty::Retire
+        self.volumes.duty(volume.number) == Duty::Retire
             && *volume.presence.borrow() == Presence::There
-            && volume.pacer.disk_keeps_lying(self.now().monotonic)
+            && volume.pacer.disk_keeps_lying(self.node.now().monotonic)
     }
 
-    async fn end_filling(&self, disk: DiskNumber) {
-        let host = self.clone();
+    async fn end_filling(self: &Arc<Self>, disk: DiskNumber) {
+        let disks = self.clone();
         let ending = move || {
-            host.0.volumes.change(|it| {
+            disks.volumes.change(|it| {
                 if it.disks[&disk].duty == Duty::Fill {
                     it.set_duty(disk, Duty::Serve);
                 }
@@ -281,7 +273,7 @@ impl Host {
     /// Those of the most crowded disk, if giving up one would make the two more even.
     fn copies_to_fill(&self, new: &Volume) -> Vec<DatabaseId> {
         let sound = self.sound_volumes();
-        let manifest = self.0.volumes.manifest.read().clone();
+        let manifest = self.volumes.manifest.read().clone();
         let load = |it: &Volume, more| {
             load(
                 manifest.copies_on(it.number).count() + more,

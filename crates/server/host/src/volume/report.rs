@@ -7,11 +7,12 @@ use candor_replica::{RepairSettings, SpaceReport};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::Disks;
 use super::inventory::Finding;
 use super::manifest::Duty;
 use super::presence::Presence;
 use super::{DiskNumber, FIRST_DISK, Volume};
-use crate::{CopyReport, Host, NodeReport};
+use crate::{CopyReport, NodeReport};
 
 /// Longer than an active takes to hand over.
 const STUCK_AFTER: Duration = Duration::from_secs(10);
@@ -81,36 +82,36 @@ impl Volume {
     }
 }
 
-impl Host {
+impl Disks {
     pub fn disk_of(&self, database: DatabaseId) -> DiskNumber {
-        self.0.volumes.of(database).number
+        self.volumes.of(database).number
     }
 
     /// On all its disks, since the node started.
     pub fn pages_written(&self) -> u64 {
-        let volumes = self.0.volumes.attached.read();
+        let volumes = self.volumes.attached.read();
         volumes.values().map(|it| it.queue.pages_written()).sum()
     }
 
     /// Those whose retiring or filling does not get on.
     pub fn stuck_disks(&self) -> Vec<DiskNumber> {
-        let mut all = self.0.volumes.all();
+        let mut all = self.volumes.all();
         all.retain(|it| (it.held_up_since.lock()).is_some_and(|it| it.elapsed() >= STUCK_AFTER));
         all.iter().map(|it| it.number).collect()
     }
 
     pub fn repair_settings(&self) -> RepairSettings {
-        self.0.volumes.first().pacer.settings()
+        self.volumes.first().pacer.settings()
     }
 
     /// They hold for each disk, and may be changed at any time.
     pub fn set_repair_settings(&self, settings: RepairSettings) {
-        self.0.volumes.each_pacer(|it| it.set(settings));
+        self.volumes.each_pacer(|it| it.set(settings));
     }
 
     /// Empty if the data folder is the only disk.
     pub(crate) fn disk_reports(&self) -> Vec<DiskReport> {
-        let volumes = &self.0.volumes;
+        let volumes = &self.volumes;
         let manifest = volumes.manifest.read().clone();
         let leaving = *volumes.leaving.lock();
         let describe = |&disk: &DiskNumber| {
@@ -168,7 +169,7 @@ impl Host {
             .filter_map(|it| it.space)
             .max_by_key(|it| it.spare_bytes);
         best.or_else(|| {
-            let mut first = self.0.volumes.first().pacer.space().report()?;
+            let mut first = self.volumes.first().pacer.space().report()?;
             if !disks.is_empty() {
                 first.spare_bytes = 0;
             }
@@ -190,12 +191,12 @@ impl Host {
             Presence::Failing(problem) | Presence::Missing(problem) => return Some(problem),
             Presence::There => {}
         }
-        if volume.pacer.disk_keeps_lying(self.now().monotonic) {
+        if volume.pacer.disk_keeps_lying(self.node.now().monotonic) {
             return Some(KEEPS_LYING.into());
         }
-        let held = Vec::from_iter(self.0.volumes.manifest.read().copies_on(volume.number));
+        let held = Vec::from_iter(self.volumes.manifest.read().copies_on(volume.number));
         let mut trouble = None;
-        for copy in held.iter().filter_map(|it| self.0.copies.get(it)) {
+        for copy in held.iter().filter_map(|it| self.copies.get(it)) {
             trouble = Some(match copy.report() {
                 CopyReport::Open(status) => status.disk_trouble?,
                 CopyReport::Closed(why) => {

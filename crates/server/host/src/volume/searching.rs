@@ -1,11 +1,13 @@
 //! Searches every disk for mail that was set aside, before the node is removed.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+use super::Disks;
 use super::presence::{LOOK_TIMEOUT, NO_ANSWER};
 use super::{DiskNumber, Volume, Volumes, blocking};
-use crate::Host;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct DiskSearch {
@@ -30,13 +32,13 @@ impl Volumes {
     }
 }
 
-impl Host {
+impl Disks {
     /// Unlike a report, it reads the disks now.
-    pub async fn search_disks(&self) -> DiskSearch {
-        let volumes = &self.0.volumes;
+    pub async fn search_disks(self: &Arc<Self>) -> DiskSearch {
+        let volumes = &self.volumes;
         let searches = volumes.all().into_iter().map(async |volume| {
-            let (host, number) = (self.clone(), volume.number);
-            let search = blocking(move || host.0.volumes.search(&volume));
+            let (disks, number) = (self.clone(), volume.number);
+            let search = blocking(move || disks.volumes.search(&volume));
             let outcome = timeout(LOOK_TIMEOUT, search).await;
             let problem = outcome.unwrap_or(Err(NO_ANSWER.into())).err()?;
             let is_forgotten = volumes.manifest.read().disks[&number].is_forgotten;

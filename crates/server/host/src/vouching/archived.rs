@@ -3,59 +3,20 @@
 //! A failover on an operator's word, or a forcing, reaches no quorum. If the coordinator then forgets
 //! it, only the archive may still know of the later mail.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use candor_disk::DatabaseId;
-use candor_replica::Seen;
 use candor_store::Lsn;
-use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use crate::Host;
+use super::Votes;
+use crate::archive::Archiving;
 
 /// After that the node votes without it, since no mail may wait for the archive for long.
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// For each database: the connection to the coordinator under which the archive was last asked, and
-/// whether that has ended.
-#[derive(Default)]
-pub(super) struct ArchiveChecks(Mutex<BTreeMap<DatabaseId, (u64, bool)>>);
-
-impl Host {
-    /// Whether this node's vote for its own active must wait. It asks the archive once after each
-    /// time that the coordinator may have gone back.
-    pub(super) fn awaits_archive(&self, database: DatabaseId) -> bool {
-        if self.archive().is_none() {
-            return false;
-        }
-        let copy = self.0.copies.get(&database);
-        let status = copy.and_then(|it| it.inspect(|it| it.replica().is_lone_active()).ok());
-        if status != Some(true) {
-            return false;
-        }
-        let connection = *self.0.coordinator.connections_made().borrow();
-        let mut checks = self.0.memory.archive_checks.0.lock();
-        match checks.get(&database) {
-            Some((_, false)) => return true,
-            Some(&(asked_under, true)) if asked_under == connection => return false,
-            _ => checks.insert(database, (connection, false)),
-        };
-        let host = self.clone();
-        self.0.runtime.spawn(async move {
-            let (memory, claimed) = (&host.0.memory, host.archived_end(database).await.epoch);
-            memory.note(
-                database,
-                &Seen {
-                    claimed,
-                    ..Seen::default()
-                },
-            );
-            (memory.archive_checks.0.lock()).insert(database, (connection, true));
-        });
-        true
-    }
-
+impl Archiving {
     /// [`Lsn::NEVER`] without an archive, or if that does not tell in time.
     pub(crate) async fn archived_end(&self, database: DatabaseId) -> Lsn {
         let Some((history, runtime)) = self.archive() else {
@@ -70,5 +31,16 @@ impl Host {
                 Lsn::NEVER
             }
         }
+    }
+}
+
+impl Votes {
+    pub(super) fn ask_archive(self: &Arc<Self>, database: DatabaseId) {
+        let votes = self.clone();
+        self.node.runtime.spawn(async move {
+            let claimed = votes.archiving.archived_end(database).await.epoch;
+            votes.memory.voter.lock().note_archived(database, claimed);
+            votes.memory.changed.notify_one();
+        });
     }
 }

@@ -2,6 +2,7 @@
 //! restore or a stray etcd, just as one that kept running would.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use candor_cluster::Coordinator;
@@ -9,14 +10,14 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use super::files::{read_checked, write_checked};
-use crate::Host;
+use crate::node_state::NodeState;
 
 const NAME: &str = "etcd-seen";
 const SAVE_EVERY: Duration = Duration::from_secs(1);
 /// A node whose disk hangs still passes requests on.
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 
-impl Host {
+impl NodeState {
     /// Call it before the coordinator is first used.
     pub async fn recall_coordinator(coordinator: &Coordinator, folder: PathBuf) {
         let reading = spawn_blocking(move || read_checked(&folder.join(NAME)));
@@ -26,13 +27,13 @@ impl Host {
     }
 }
 
-pub(super) async fn keep_saving(host: Host, folder: PathBuf) {
+pub(super) async fn keep_saving(node_state: Arc<NodeState>, folder: PathBuf) {
     let mut saved = None;
-    host.0.roster.await_admission().await;
+    node_state.roster.await_admission().await;
     loop {
-        let seen = host.0.coordinator.last_seen();
+        let seen = node_state.coordinator.last_seen();
         if let Some(new) = seen.filter(|_| seen != saved) {
-            let (identify_folder, path) = (host.0.identify_folder.clone(), folder.join(NAME));
+            let (identify_folder, path) = (node_state.identify_folder.clone(), folder.join(NAME));
             let save = move || identify_folder().is_ok() && write_checked(&path, &new).is_ok();
             if spawn_blocking(save).await.unwrap_or(false) {
                 saved = seen;

@@ -1,6 +1,7 @@
 //! Polls wait here for a moment, so that each node gets those of many copies in one frame.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use candor_disk::DatabaseId;
@@ -8,7 +9,7 @@ use candor_replica::{NodeId, Poll};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::Host;
+use super::Votes;
 use crate::wire::Frame;
 
 /// The first poll goes at once. A round of frames to all nodes is followed by a pause of this for each.
@@ -21,10 +22,10 @@ pub(super) struct Outbox {
     filled: Notify,
 }
 
-impl Host {
+impl Votes {
     /// It is called under the copy's lock.
     pub(crate) fn send_poll(&self, node: NodeId, database: DatabaseId, poll: Poll) {
-        let outbox = &self.0.memory.outbox;
+        let outbox = &self.memory.outbox;
         outbox
             .polls
             .lock()
@@ -35,17 +36,17 @@ impl Host {
     }
 }
 
-pub(super) async fn keep_sending(host: Host) {
-    let outbox = &host.0.memory.outbox;
+pub(super) async fn keep_sending(votes: Arc<Votes>) {
+    let outbox = &votes.memory.outbox;
     loop {
         outbox.filled.notified().await;
         let by_node = std::mem::take(&mut *outbox.polls.lock());
         let pause = PAUSE_A_NODE * by_node.len() as u32;
         for (node, polls) in by_node {
             let polls = Vec::from_iter(polls);
-            match node == host.me() {
-                true => host.take_polls(node, polls),
-                false => _ = host.send(node, Frame::Polls(polls)),
+            match node == votes.node.me() {
+                true => votes.take_polls(node, polls),
+                false => _ = votes.peers.send(node, Frame::Polls(polls)),
             }
         }
         tokio::time::sleep(pause).await;

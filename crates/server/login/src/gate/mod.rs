@@ -12,10 +12,11 @@ use std::time::Duration;
 use candor_cluster::Origin;
 use candor_config::Logins;
 use candor_mail::{Address, Incarnation};
-use candor_protocol::{Claim, Denial, Login, MailService};
+use candor_protocol::{Claim, Denial, Kick, Login, MailService};
 use tokio::time::{Instant, sleep_until};
 
 use super::seats::{Seat, Seats};
+use super::sessions::{Registration, Session, Sessions};
 use super::throttle::Throttle;
 use super::{Authorities, Passwords};
 
@@ -40,6 +41,7 @@ pub struct Gate<Service> {
     passwords: Passwords,
     authorities: Authorities,
     throttle: Throttle,
+    sessions: Sessions,
     delays_failures: bool,
     by_origin: Seats<Origin>,
     by_site: Seats<Origin>,
@@ -59,6 +61,7 @@ pub struct Visitor<Service> {
     last_login: Option<Instant>,
     standing: Standing,
     master: Master,
+    kick: Kick,
     expiry: Option<Instant>,
     /// These two are of the last login. A mail server's connection has many.
     account_name: Option<Box<str>>,
@@ -75,6 +78,7 @@ enum Standing {
     MailServer,
     LoggedIn {
         _seats: Vec<Seat<Holder>>,
+        registration: Registration,
     },
 }
 
@@ -92,6 +96,7 @@ impl<Service: MailService> Gate<Service> {
         service: Service,
         passwords: Passwords,
         authorities: Authorities,
+        sessions: Sessions,
         settings: Logins,
     ) -> Arc<Self> {
         let per_site = (settings.connections_per_address).saturating_mul(ADDRESSES_PER_SITE);
@@ -102,6 +107,7 @@ impl<Service: MailService> Gate<Service> {
             passwords,
             authorities,
             throttle,
+            sessions,
             delays_failures: settings.throttle,
             by_origin: Seats::new(settings.connections_per_address),
             by_site: Seats::new(per_site),
@@ -143,6 +149,7 @@ impl<Service: MailService> Gate<Service> {
             last_login: None,
             standing,
             master: Master::default(),
+            kick: Kick::default(),
             expiry: None,
             account_name: None,
             master_name: None,
@@ -158,6 +165,11 @@ impl<Service> Visitor<Service> {
 
     pub fn master(&self) -> Master {
         self.master.clone()
+    }
+
+    /// What `candor user kick` gives, once the client has logged in.
+    pub fn kick(&self) -> Kick {
+        self.kick.clone()
     }
 
     /// To hold for a whole ManageSieve session. `None` if the address or its site has too many.
@@ -199,7 +211,7 @@ impl<Service: MailService> Visitor<Service> {
             expiry,
             new_name,
         } = entry;
-        self.account_name = new_name.map(|it| it.as_str().into());
+        self.account_name = new_name.as_ref().map(|it| it.as_str().into());
         self.master_name = master.as_ref().map(|it| it.0.as_str().into());
         if matches!(self.standing, Standing::MailServer) {
             return Ok(holder);
@@ -211,7 +223,17 @@ impl<Service: MailService> Visitor<Service> {
             tracing::info!(%client, %account, "an account has too many connections");
             return Err(Denial::TooManySessions);
         };
-        self.standing = Standing::LoggedIn { _seats: seats };
+        let name = new_name.unwrap_or_else(|| holder.0.clone());
+        let session = Session {
+            app: self.app.as_deref().map(Into::into),
+            master: master.as_ref().map(|it| it.0.clone()),
+            ..Session::beginning_now(name, self.protocol, client.address.to_canonical())
+        };
+        let registration = (gate.sessions).register(session, &holder, master.as_ref(), self.kick());
+        self.standing = Standing::LoggedIn {
+            _seats: seats,
+            registration,
+        };
         self.expiry = expiry;
         if let Some(master) = master {
             self.master.get_or_init(|| master);
@@ -249,6 +271,9 @@ impl<Service: MailService> Login for Visitor<Service> {
 
     fn name_app(&mut self, app: &str) {
         self.app = Some(app.into());
+        if let Standing::LoggedIn { registration, .. } = &self.standing {
+            registration.name_app(app);
+        }
     }
 
     fn describe_client(&self) -> candor_events::Client {

@@ -274,15 +274,19 @@ impl<Service: MailService> Gate<Service> {
         password: &[u8],
         found: Option<&NamedAccount>,
     ) -> Result<Proof, Denial> {
-        let origin = client.address.into();
-        let attempt = match client.is_shared {
-            true => self.throttle.begin_shared(origin, account).await?,
-            false => self.throttle.begin(origin, account).await?,
-        };
         let app_passwords = found.iter().flat_map(|it| &it.profile.access.app_passwords);
+        let is_app_password = app_password::fits_any(app_passwords.map(|it| &it.digest), password);
         let stored = found.map(|it| it.profile.account.password_hash.as_str());
         let hash = stored.filter(|&it| it != EXTERNAL);
-        if app_password::fits_any(app_passwords.map(|it| &it.digest), password) {
+        let subject = hash.unwrap_or(account.as_str());
+        // In this order, so that an app password is no quicker than a guess.
+        let is_known_right =
+            async { self.passwords.recall(subject, password).await || is_app_password };
+        let (origin, is_shared) = (client.address.into(), client.is_shared);
+        let attempt = (self.throttle).begin(origin, account, is_shared, password, is_known_right);
+        // Boxed, or every session's future would have room for it.
+        let attempt = Box::pin(attempt).await?;
+        if is_app_password {
             attempt.succeed();
             let (None, Some(directory)) = (hash, &self.authorities.directory) else {
                 return Ok(Proof::AppPassword);
@@ -296,7 +300,6 @@ impl<Service: MailService> Gate<Service> {
         // Boxed, or every session's future would have room for it.
         let attempt = Box::pin(self.throttle.admit_password(attempt, password)).await?;
         let (passwords, rank) = (&self.passwords, attempt.rank);
-        let subject = hash.unwrap_or(account.as_str());
         let guess = passwords.fingerprint(subject, password);
         let (name, exists) = (account.as_str(), found.is_some());
         let may_enter = exists || self.authorities.creates_accounts;

@@ -46,6 +46,7 @@ impl Rig {
             Mail(LocalMail::new()),
             Passwords::on(pool.clone()),
             Authorities::default(),
+            Sessions::default(),
             settings,
         );
         let account = Account {
@@ -199,6 +200,28 @@ async fn a_full_pool_gives_no_free_guesses_at_a_remembered_password() {
         rig.visitor().check(&ann(), b"test").await,
         Err(Denial::Throttled)
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_remembered_password_is_recalled() {
+    let hash = new_hash(b"test").unwrap();
+    let rig = Rig::new(Logins::default(), &hash).await;
+    let passwords = &rig.gate.passwords;
+    let recalled = async || {
+        join(
+            passwords.recall(&hash, b"test"),
+            passwords.recall(&hash, b"x"),
+        )
+        .await
+    };
+    assert_eq!(recalled().await, (false, false));
+    passwords
+        .vouch_for(std::slice::from_ref(&hash), b"test")
+        .await;
+    assert_eq!(recalled().await, (true, false));
+    // From here on this node remembers it itself.
+    rig.visitor().check(&ann(), b"test").await.unwrap();
+    assert_eq!(recalled().await, (true, false));
 }
 
 #[tokio::test(start_paused = true)]

@@ -46,6 +46,11 @@ pub struct Key(pub u64);
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Ticket(pub u64);
 
+impl Ticket {
+    /// For a hold that ends as soon as it is granted. Release 0.4.0 ends it with the next such hold.
+    pub const MOMENTARY: Self = Self(0);
+}
+
 /// Who answers for an attempt. An account and its pairs have one keeper, and an origin has another.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Debtor {
@@ -164,7 +169,11 @@ impl Books {
                 ticket,
                 debtor,
                 is_limited,
-            } => self.hold(ticket, debtor, is_limited, now),
+            } => {
+                let reply = self.hold(ticket, debtor, is_limited, now);
+                self.release(Ticket::MOMENTARY);
+                reply
+            }
             Request::Settle {
                 ticket,
                 debtor,

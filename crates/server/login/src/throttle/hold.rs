@@ -23,6 +23,8 @@ pub struct Hold {
     debtor: Debtor,
     price: u32,
     is_open: bool,
+    /// Or the keeper holds nothing, and need hear only of a failure.
+    has_credit: bool,
 }
 
 impl Ledger {
@@ -42,14 +44,19 @@ impl Ledger {
     }
 
     /// If the keeper does not answer, this node's own books stand in. So a login never needs a keeper.
+    /// Unless it `may_fail`, the attempt needs credit like any other, but keeps none from the others.
     pub async fn hold(
         self: &Arc<Self>,
         keeper: Option<u32>,
         debtor: Debtor,
         is_limited: bool,
+        may_fail: bool,
     ) -> (Hold, Reply) {
         for keeper in [keeper, None] {
-            let ticket = Ticket(u64::from_le_bytes(random_bytes()));
+            let ticket = match may_fail {
+                true => Ticket(u64::from_le_bytes(random_bytes())),
+                false => Ticket::MOMENTARY,
+            };
             // It is made first, so that it is withdrawn if the reply is lost or not waited for.
             let mut hold = Hold {
                 ledger: self.clone(),
@@ -58,6 +65,7 @@ impl Ledger {
                 debtor,
                 price: 0,
                 is_open: true,
+                has_credit: may_fail,
             };
             let request = Request::Hold {
                 ticket,
@@ -74,6 +82,19 @@ impl Ledger {
             return (hold, reply);
         }
         unreachable!("this node's own books always answer")
+    }
+
+    /// For an origin that cannot be refused, and whose standing does not matter.
+    pub fn charge_only(self: &Arc<Self>, keeper: Option<u32>, origin: Key) -> Hold {
+        Hold {
+            ledger: self.clone(),
+            keeper,
+            ticket: Ticket(u64::from_le_bytes(random_bytes())),
+            debtor: Debtor::Origin(origin),
+            price: 1,
+            is_open: true,
+            has_credit: false,
+        }
     }
 
     async fn ask(&self, keeper: Option<u32>, request: Request) -> Option<Reply> {
@@ -114,6 +135,8 @@ impl Hold {
 
 impl Drop for Hold {
     fn drop(&mut self) {
-        self.settle(Outcome::Withdrawn, |_| {});
+        if self.has_credit {
+            self.settle(Outcome::Withdrawn, |_| {});
+        }
     }
 }

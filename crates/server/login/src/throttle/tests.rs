@@ -15,9 +15,8 @@ fn alone(is_enforced: bool) -> Throttle {
 
 async fn begin(throttle: &Throttle, from: &str, user: &str) -> Result<Attempt, Denial> {
     let account = format!("{user}@example.test").parse().unwrap();
-    let attempt = throttle
-        .begin(from.parse::<IpAddr>().unwrap().into(), &account)
-        .await?;
+    let origin = from.parse::<IpAddr>().unwrap().into();
+    let attempt = (throttle.begin(origin, &account, false, b"any", async { false })).await?;
     sleep(HASHING).await;
     Ok(attempt)
 }

@@ -51,6 +51,9 @@ pub struct Search {
     pub before: Option<String>,
     pub contains: Option<String>,
     pub limit: usize,
+    /// A token's name and domain. The events of other tokens and of master users are left out.
+    #[serde(default)]
+    pub only_token: Option<(String, String)>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -147,8 +150,20 @@ impl EventHistory {
         let quoted = line::spell(Some(search.contains.as_deref().unwrap_or_default()));
         let fold = |text: &[u8]| String::from_utf8_lossy(text).to_lowercase();
         let words = fold(&quoted[1..quoted.len() - 1]);
+        let token = search.only_token.as_ref().map(|(name, domain)| {
+            let [name, domain] = [name, domain].map(|it| line::spell(Some(it)));
+            [br#","token":"#, &name[..], br#","token_domain":"#, &domain].concat()
+        });
+        let may_be_seen = |line: &Line| {
+            let has = |field: &[u8]| memchr::memmem::find(line.text, field).is_some();
+            token.as_ref().is_none_or(|own| match line.event {
+                b"admin" => has(own),
+                _ => !has(br#","master":""#),
+            })
+        };
         let is_wanted = |line: &Line| {
             line.account == account
+                && may_be_seen(line)
                 && search
                     .event
                     .as_ref()

@@ -221,6 +221,24 @@ fn a_ring_that_a_backup_has_parted_from_the_log_is_linked_again_before_any_commi
 }
 
 #[test]
+fn an_open_copy_makes_no_folder_on_a_disk_that_was_mounted_over_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let (disk, copy) = (
+        FileDisk::open(folder.path()).unwrap(),
+        folder.path().join("db1"),
+    );
+    put(&disk, LOG, 0, 7);
+    fs::rename(&copy, folder.path().join("hidden")).unwrap();
+    let pages = FileId {
+        kind: FileKind::Pages,
+        ..LOG
+    };
+    assert!(write(&disk, pages, 0, &page(8)).is_err() && !copy.exists());
+    disk.close(LOG.database);
+    put(&disk, pages, 0, 8);
+}
+
+#[test]
 fn a_log_that_has_no_name_left_does_not_pass_for_synced() {
     let folder = tempfile::tempdir().unwrap();
     let disk = FileDisk::open(folder.path()).unwrap();

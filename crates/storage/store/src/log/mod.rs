@@ -25,7 +25,8 @@ pub(crate) use record::RecordBuilder;
 pub(crate) use scan::{Scan, scan};
 pub use segment::SegmentError;
 pub(crate) use segment::{Chunk, MAX_IMAGES, Segment};
-pub(crate) use twin::Twin;
+pub use twin::OtherFile;
+pub(crate) use twin::{FoundTwin, Twin};
 use writer::Writer;
 
 use crate::{Epoch, LogPoint, Position};

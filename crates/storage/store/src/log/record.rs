@@ -75,6 +75,15 @@ impl Record {
         sound.then_some(record).ok_or(Damage::Corrupt)
     }
 
+    /// A record that is part of no log, and only says that the log is committed up to `commit`.
+    pub fn stating(commit: Lsn, identity: Identity) -> Self {
+        let after = LogPoint {
+            position: commit.position,
+            ..LogPoint::GENESIS
+        };
+        RecordBuilder::new(after, commit.epoch, 0).finish(identity, commit.position)
+    }
+
     /// The version and length that the bytes claim, if they start with a header that we wrote.
     pub(super) fn claim(bytes: &[u8], identity: Identity) -> Option<(Lsn, usize)> {
         let header = Header::ref_from_prefix(bytes).ok()?.0;

@@ -66,6 +66,7 @@ pub(crate) async fn scan(
     from: LogPoint,
     timeline: Epoch,
     expects_last: bool,
+    elsewhere: &[Record],
 ) -> Scan {
     let mut before_checkpoint = None;
     if expects_last {
@@ -98,7 +99,7 @@ pub(crate) async fn scan(
 
     let (mut beyond, read_error) = find_records(cursor, lap_end).await;
     let unreadable = (Some(stopped_by.clone()).filter(Finding::is_read_error)).or(read_error);
-    let twin = twin::merge(io, config, from, &mut records, &mut beyond).await;
+    let twin = twin::merge(io, config, from, &mut records, &mut beyond, elsewhere).await;
     let end = records.last().map_or(from, Record::end);
     if !twin.supplied.is_empty() && !stopped_by.is_read_error() {
         (stopped_by.offset, stopped_by.damage) = (end.position.0 % config.log_bytes, Damage::Blank);

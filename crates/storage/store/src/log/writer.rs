@@ -59,9 +59,15 @@ impl Writer {
 }
 
 impl Log {
-    /// The next write, and the position where it ends. The writer is then busy until [`Self::written`].
-    pub fn next_write(&mut self, config: &Config, out: &mut Outbox) -> Option<(Request, Position)> {
-        let (flushed, end) = (self.writer.flushed, self.end.position);
+    /// The next write, and the position where it ends, which is `limit` at most. The writer is then
+    /// busy until [`Self::written`].
+    pub fn next_write(
+        &mut self,
+        config: &Config,
+        limit: Position,
+        out: &mut Outbox,
+    ) -> Option<(Request, Position)> {
+        let (flushed, end) = (self.writer.flushed, self.end.position.min(limit));
         let (start, ring) = (flushed.block_start(), config.log_bytes);
         if self.writer.busy || flushed >= end || start < self.memory_start() {
             return None;

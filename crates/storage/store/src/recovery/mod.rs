@@ -10,14 +10,15 @@ use std::sync::Arc;
 use candor_disk::{BLOCK_BYTES, FileKind};
 
 use crate::envelope::Envelope;
-use crate::log::{self, Scan};
+use crate::log::{self, OtherFile, Scan};
 use crate::map::{self, MapBuilder, MapImage};
 use crate::root::{self, Root};
 use crate::routine::{Io, Routine, Step};
 use crate::sabotage::Sabotage;
 use crate::store::Segments;
 use crate::{
-    Config, Damage, Finding, LogPoint, PAGE_BYTES, PageCache, Position, Store, StoreError, envelope,
+    Config, Damage, Epoch, Finding, LogPoint, PAGE_BYTES, PageCache, Position, Store, StoreError,
+    envelope,
 };
 
 const MAP_READS: usize = 3;
@@ -57,9 +58,19 @@ pub(crate) struct Recovered {
 }
 
 impl Store {
-    pub fn open(mut config: Config, cache: Arc<PageCache>, mode: OpenMode) -> Opening {
+    pub fn open(config: Config, cache: Arc<PageCache>, mode: OpenMode) -> Opening {
+        Self::open_with(config, cache, mode, Box::new(|_, _| Vec::new()))
+    }
+
+    /// For a copy that may have led with [`crate::TwinUse::Elsewhere`].
+    pub fn open_with(
+        mut config: Config,
+        cache: Arc<PageCache>,
+        mode: OpenMode,
+        other_file: Box<OtherFile>,
+    ) -> Opening {
         Routine::start(move |io| async move {
-            let recovered = recover(&io, &mut config, mode).await?;
+            let recovered = recover_with(&io, &mut config, mode, &*other_file).await?;
             Ok(Store::new(config, cache, recovered))
         })
     }
@@ -69,6 +80,15 @@ pub(crate) async fn recover(
     io: &Io,
     config: &mut Config,
     mode: OpenMode,
+) -> Result<Recovered, StoreError> {
+    recover_with(io, config, mode, &|_, _| Vec::new()).await
+}
+
+async fn recover_with(
+    io: &Io,
+    config: &mut Config,
+    mode: OpenMode,
+    other_file: &OtherFile,
 ) -> Result<Recovered, StoreError> {
     config.validate()?;
     let mut findings = Vec::new();
@@ -96,7 +116,7 @@ pub(crate) async fn recover(
         false => Segments::default(),
     };
     let map_on_disk = image.point.position;
-    let mut scan = scan_from(io, config, &root, &image).await;
+    let mut scan = scan_from(io, config, &root, &image, other_file).await;
     let kept: Vec<_> = segments.of_log().collect();
     if kept.iter().any(|it| it.holds(scan.end.position))
         && !scan.stopped_by.is_read_error()
@@ -115,7 +135,7 @@ pub(crate) async fn recover(
             }
             (image, needs_snapshot) = (rolled, true);
             root.read_back_from = image.point.position;
-            scan = scan_from(io, config, &root, &image).await;
+            scan = scan_from(io, config, &root, &image, other_file).await;
         }
     }
     let is_behind_root = scan.end.position < root.checkpoint.position;
@@ -168,11 +188,25 @@ pub(crate) async fn recover(
     })
 }
 
-async fn scan_from(io: &Io, config: &Config, root: &Root, image: &MapImage) -> Scan {
+async fn scan_from(
+    io: &Io,
+    config: &Config,
+    root: &Root,
+    image: &MapImage,
+    other_file: &OtherFile,
+) -> Scan {
     // A seeded copy's log starts at its checkpoint. Any other must hold the record before it.
     let expects_last = root.marks.iter().any(|&mark| mark < image.point.position);
     let timeline = image.map.epochs.timeline(image.point.position);
-    log::scan(io, config, image.point, timeline, expects_last).await
+    // Records of any other epoch were never this copy's own, and the ring may have no room for them.
+    let mut elsewhere = Vec::new();
+    if root.epoch_elsewhere > Epoch(0) {
+        let from = image.point.position;
+        let lap = from..from.block_start() + (config.log_bytes - BLOCK_BYTES as u64);
+        elsewhere = other_file(root.epoch_elsewhere, lap.clone());
+        elsewhere.retain(|it| it.end_position() <= lap.end);
+    }
+    log::scan(io, config, image.point, timeline, expects_last, &elsewhere).await
 }
 
 /// What a newer program wrote is not damage. Working around it would end in overwriting it.

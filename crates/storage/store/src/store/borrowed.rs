@@ -1,4 +1,4 @@
-//! Records from other copies, which bridge the holes that rebuilds meet in this copy's kept log.
+//! Records from other copies and from stand-ins, which bridge the holes that rebuilds meet in this copy's kept log.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -6,17 +6,20 @@ use candor_disk::FileKind;
 
 use super::{Finished, Store};
 use crate::log::BackwardReader;
+use crate::rebuild::LentChanges;
 use crate::routine::Routine;
 use crate::{Damage, Finding, Position, ReadId, Record};
 
 const MAX_HOLES: usize = 64;
 const MAX_BYTES: usize = 8 << 20;
+const MAX_CHANGE_BYTES: usize = 32 << 20;
 
 #[derive(Default)]
 pub(super) struct Borrowed {
     /// Met since the caller last asked.
     holes: BTreeSet<Position>,
     records: BTreeMap<Position, Record>,
+    pub changes: LentChanges,
 }
 
 impl Borrowed {
@@ -74,7 +77,32 @@ impl Store {
         records.insert(at, record);
     }
 
+    /// Keeps what the `records` did to pending pages, for the rebuilds that follow. Returns whether any of it is new.
+    ///
+    /// Their source cannot tell a fork that used the same epoch from this log. So they serve only pages whose
+    /// fingerprint shows that (I8), and are passed on to nobody.
+    pub fn borrow_changes(&mut self, records: impl Iterator<Item = Record>) -> bool {
+        let mut kept = std::mem::take(&mut self.borrowed.changes);
+        kept.retain(|(_, page), _| self.pending().contains(page.0));
+        let (count, mut bytes) = (kept.len(), 0);
+        kept.values().for_each(|it| bytes += it.memory_bytes());
+        let applied = records.filter(|it| self.has_applied(it.lsn()));
+        for change in applied.flat_map(|it| it.changes()) {
+            let page = change.page;
+            if self.pending().contains(page.0)
+                && self.pager.map.fingerprint(page).is_known()
+                && bytes < MAX_CHANGE_BYTES
+            {
+                bytes += change.memory_bytes();
+                kept.insert((change.version.position, page), change.copied());
+            }
+        }
+        self.borrowed.changes = kept;
+        self.borrowed.changes.len() > count
+    }
+
     pub fn forget_borrowed_records(&mut self) {
+        self.borrowed.changes.clear();
         self.borrowed.records.clear();
     }
 }

@@ -256,6 +256,11 @@ impl Store {
                 bookmark: self.bookmark,
                 old_log: self.read_back.old_log(),
                 refill_goal: checkpoints.refill_goal,
+                epoch_elsewhere: (self.leader.as_ref())
+                    .filter(|it| it.opened <= image.point.position)
+                    .map(|_| image.point.last.epoch)
+                    .filter(|&it| it == last.epoch_elsewhere || self.twin.is_offered_other_file())
+                    .unwrap_or_default(),
                 ..last.successor(image.point, known_commit)
             },
             parts: match snapshot {

@@ -26,7 +26,13 @@ impl Store {
         );
         if !self.is_seeding() {
             assert!(self.checkpoint().position <= applied);
-            assert!(self.ring_reaches(end), "root before log reuse");
+            // A start that falls back on an earlier map may find a whole lap, up to the ring's last block.
+            let found_bytes = end - self.checkpoint().position.block_start();
+            let is_as_found = end == self.recovered_end && found_bytes <= self.config.log_bytes;
+            assert!(
+                self.ring_reaches(end) || is_as_found,
+                "root before log reuse"
+            );
         }
         self.pager.check_invariants();
         self.read_back.check_invariants(applied);

@@ -49,7 +49,7 @@ use unread::Unread;
 pub use unread::{OpeningRetries, ReadErrorTimer};
 
 use crate::cache::Tenant;
-use crate::log::{Log, Stretch, Twin};
+use crate::log::{Log, Stretch};
 use crate::map::MapExtent;
 use crate::outbox::{Event, Outbox, Then};
 use crate::pager::{Pager, Purpose};
@@ -143,10 +143,7 @@ impl Store {
             unmended: None,
             recovery_read_error: recovered.read_error,
             unread: recovered.unread.map(Unread::new),
-            twin: TwinState::new(
-                Twin::new(&scan.twin, image.point.position),
-                &scan.twin.supplied,
-            ),
+            twin: TwinState::new(&scan.twin, image.point.position),
             log: Log::new(
                 image.point,
                 scan.block_before,

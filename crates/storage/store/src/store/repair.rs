@@ -221,9 +221,9 @@ impl Store {
             patchwork
         };
         let pages = pages.into_iter().map(patchwork).collect();
-        let (config, history) = (self.config, self.history());
+        let (config, history, lent) = (self.config, self.history(), self.borrowed.changes.clone());
         self.proceed(Routine::start(move |io| async move {
-            let (images, holes) = rebuild::rebuild(&io, &config, history, pages).await;
+            let (images, holes) = rebuild::rebuild(&io, &config, history, lent, pages).await;
             Finished::Rebuilt(id, images, holes)
         }));
     }

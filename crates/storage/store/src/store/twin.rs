@@ -7,10 +7,10 @@ use candor_disk::{FileKind, Request};
 
 use super::Store;
 use super::twin_upkeep::TwinZeroing;
-use crate::log::Twin;
+use crate::Position;
+use crate::log::{FoundTwin, Twin};
 use crate::outbox::Then;
 use crate::sabotage::Sabotage;
-use crate::{Position, Record};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum TwinUse {
@@ -23,11 +23,15 @@ pub enum TwinUse {
     Mirror,
     /// Both files are written, and only the twin is synced. The log is synced with each checkpoint.
     SyncedAlone,
+    /// Only the log is written, and synced with each checkpoint. The caller syncs the records in a file
+    /// of its own, and has done so up to here. It keeps them while [`Store::relies_on_other_file`], and
+    /// hands them to [`Store::open_with`]. Until a root says so, this is taken for `SyncedAlone`.
+    Elsewhere(Position),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TwinPlan {
-    /// A leader has every commit, and must write its twin. So this is `Mirror` or `SyncedAlone`.
+    /// A leader has every commit, and must write it twice. So this is neither `Held` nor `Spare`.
     pub as_leader: TwinUse,
     pub as_follower: TwinUse,
     /// The twin may grow to this size. It is a power of two.
@@ -56,8 +60,10 @@ pub(super) struct TwinState {
     pub may_resize: bool,
     pub pause_end: Option<Duration>,
     pub zeroing: TwinZeroing,
-    /// The log before this may have been synced only in the twin.
+    /// The log before this may have been synced only in another file.
     pub unsynced_log_end: Position,
+    /// The same for the caller's file alone.
+    elsewhere_end: Position,
     write: Option<LogWrite>,
     supplied_records: usize,
 }
@@ -67,22 +73,29 @@ struct LogWrite {
     end: Position,
     pending_requests: usize,
     is_log_synced: bool,
+    /// No second file has taken it.
     has_twin_failed: bool,
+    awaits_other_file: bool,
 }
 
 impl TwinState {
-    pub fn new(file: Twin, supplied: &[Record]) -> Self {
+    pub fn new(found: &FoundTwin, checkpoint: Position) -> Self {
         Self {
-            file,
+            file: Twin::new(found, checkpoint),
             plan: TwinPlan::default(),
             is_in_upkeep: false,
             may_resize: true,
             pause_end: None,
             zeroing: TwinZeroing::default(),
             unsynced_log_end: Position(0),
+            elsewhere_end: found.elsewhere_end,
             write: None,
-            supplied_records: supplied.len(),
+            supplied_records: found.supplied.len() - found.records_from_elsewhere,
         }
+    }
+
+    pub fn is_offered_other_file(&self) -> bool {
+        matches!(self.plan.as_leader, TwinUse::Elsewhere(_))
     }
 
     pub fn is_busy(&self) -> bool {
@@ -92,11 +105,14 @@ impl TwinState {
 
 impl Store {
     pub fn plan_twin(&mut self, plan: TwinPlan) {
-        assert!(matches!(
-            plan.as_leader,
-            TwinUse::Mirror | TwinUse::SyncedAlone
-        ));
+        assert!(!matches!(plan.as_leader, TwinUse::Held | TwinUse::Spare));
         self.twin.plan = plan;
+        self.finish_log_write();
+    }
+
+    /// Whether some log since the checkpoint has been synced only [elsewhere](TwinUse::Elsewhere).
+    pub fn relies_on_other_file(&self) -> bool {
+        self.twin.elsewhere_end > self.checkpoint().position
     }
 
     /// Call it if another program has deleted, renamed or truncated the twin.
@@ -125,8 +141,15 @@ impl Store {
             None => self.twin.plan.as_follower,
             // The log's file may have a tail that was cut in this very place. Only a sync is sure to replace that.
             Some(leader) if self.applied().position < leader.opened => TwinUse::Mirror,
+            Some(_) if self.twin.is_offered_other_file() && !self.would_start_ask_elsewhere() => {
+                TwinUse::SyncedAlone
+            }
             Some(_) => self.twin.plan.as_leader,
         }
+    }
+
+    fn would_start_ask_elsewhere(&self) -> bool {
+        self.checkpoints.root.epoch_elsewhere == self.end().last.epoch
     }
 
     pub(super) fn writes_twin(&self) -> bool {
@@ -136,7 +159,7 @@ impl Store {
     /// Whether this copy leads, and its twin lacks some of the log since the checkpoint.
     pub(super) fn has_gap_in_twin(&self) -> bool {
         let whole = &self.twin.file.whole;
-        (self.config.has_twin && self.leader.is_some())
+        (self.config.has_twin && self.leader.is_some() && !self.relies_on_other_file())
             && (whole.start > self.checkpoint().position || whole.end < self.applied().position)
     }
 
@@ -149,11 +172,23 @@ impl Store {
         if self.twin.is_in_upkeep && self.writes_twin() {
             return;
         }
-        let Some((mut to_log, end)) = self.log.next_write(&self.config, &mut self.out) else {
+        let is_elsewhere = matches!(self.twin_use(), TwinUse::Elsewhere(_));
+        // The caller saves only what it has asked to have written.
+        let limit = match is_elsewhere {
+            true => self.write_through.max(self.durable()),
+            false => Position(u64::MAX),
+        };
+        let Some((mut to_log, end)) = self.log.next_write(&self.config, limit, &mut self.out)
+        else {
             return;
         };
         let to_twin = self.next_twin_writes(end);
-        let is_log_synced = to_twin.is_empty() || self.twin_use() == TwinUse::Mirror;
+        let awaits_other_file = is_elsewhere && end > self.durable();
+        let is_log_synced = (to_twin.is_empty() && !awaits_other_file)
+            || self.twin_use() == TwinUse::Mirror
+            || self.twin.file.is_log_cut;
+        // A write that only catches up on durable records does not reach the place of the cut.
+        self.twin.file.is_log_cut &= end <= self.durable();
         if !is_log_synced && let Request::Write { sync, .. } = &mut to_log {
             (*sync, self.twin.unsynced_log_end) = (false, end);
         }
@@ -162,6 +197,7 @@ impl Store {
             pending_requests: to_twin.len() + 1,
             is_log_synced,
             has_twin_failed: false,
+            awaits_other_file,
         });
         for request in to_twin {
             self.out.submit(request, Then::TwinWritten);
@@ -205,16 +241,54 @@ impl Store {
     pub(super) fn log_write_ended(&mut self) {
         let write = self.twin.write.as_mut().expect("a write is under way");
         write.pending_requests -= 1;
-        if write.pending_requests > 0 {
+        self.finish_log_write();
+    }
+
+    /// Ends the write that is under way, once its records are synced in some file.
+    fn finish_log_write(&mut self) {
+        let Some(mut write) = self.twin.write.take_if(|_| self.failure.is_none()) else {
             return;
+        };
+        if write.awaits_other_file {
+            self.look_at_other_file(&mut write);
         }
-        if write.has_twin_failed && !write.is_log_synced {
+        // The next leader lets the other file go once this copy has acknowledged its log.
+        let leaves_other_file = self.leader.is_none() && self.relies_on_other_file();
+        if write.pending_requests > 0 || write.awaits_other_file {
+            self.twin.write = Some(write);
+        } else if leaves_other_file || (write.has_twin_failed && !write.is_log_synced) {
             (write.pending_requests, write.is_log_synced) = (1, true);
+            if leaves_other_file {
+                self.twin.elsewhere_end = Position(0);
+            }
+            self.twin.write = Some(write);
             let file = self.config.file(FileKind::Log);
-            return self.out.submit(Request::Sync { file }, Then::LogWritten);
+            self.out.submit(Request::Sync { file }, Then::LogWritten);
+        } else {
+            self.log.written();
+            self.apply();
         }
-        self.twin.write = None;
-        self.log.written();
-        self.apply();
+    }
+
+    /// If the caller no longer offers its file, the twin takes the records after all.
+    fn look_at_other_file(&mut self, write: &mut LogWrite) {
+        match self.twin_use() {
+            TwinUse::Elsewhere(saved) if saved >= write.end => {
+                (write.awaits_other_file, self.twin.elsewhere_end) = (false, write.end);
+            }
+            TwinUse::Elsewhere(_) => {}
+            _ if self.twin.is_in_upkeep && self.leader.is_some() => {}
+            _ => {
+                let to_twin = match self.leader {
+                    Some(_) => self.next_twin_writes(write.end.min(self.end().position)),
+                    None => Vec::new(),
+                };
+                (write.awaits_other_file, write.has_twin_failed) = (false, to_twin.is_empty());
+                write.pending_requests += to_twin.len();
+                for request in to_twin {
+                    self.out.submit(request, Then::TwinWritten);
+                }
+            }
+        }
     }
 }

@@ -14,6 +14,7 @@ mod log_damage;
 mod lost_writes;
 mod mending;
 mod misdirected;
+mod other_file;
 mod pacing;
 mod patches;
 mod read_back;

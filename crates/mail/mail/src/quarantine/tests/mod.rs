@@ -1,6 +1,7 @@
 mod access;
 mod for_good;
 mod hidden;
+mod message_index;
 mod outbox;
 mod recent;
 mod renewal;

@@ -47,18 +47,24 @@ impl World<'_> {
         self.reached.passings += u32::from(is_closed.is_err());
     }
 
-    /// A COPY holds the next MODSEQ of its source without using it, so the first mail that passes skips one.
+    /// A COPY holds the next MODSEQ of its source without using it, as does a STORE that changes nothing.
+    /// So the first mail that passes skips one. `uid` was the folder's next before the mail came, which
+    /// may have gone elsewhere.
     pub(super) fn skip_held_modseq(&mut self, person: usize, folder: &str, uid: Uid) {
         let who = PEOPLE[person];
-        if let Some(Change::Copy {
-            folder: source,
-            to,
-            remove: false,
-            ..
-        }) = &self.long_changes[person]
-            && let Some(plain) = self.accounts[person].folders.get_mut(folder)
+        let source = match &self.long_changes[person] {
+            Some(Change::Copy {
+                folder: source,
+                to,
+                remove: false,
+                ..
+            }) if to != folder => source,
+            Some(Change::Store { folder, .. }) => folder,
+            _ => return,
+        };
+        if let Some(plain) = self.accounts[person].folders.get_mut(folder)
             && plain.id == *source
-            && to != folder
+            && plain.messages.contains_key(&uid.0)
             && (self
                 .lone
                 .read(|pages| Mailbox::open(pages, &address(who)).map(drop)))

@@ -88,8 +88,10 @@ impl Wish {
             return None;
         }
         let place = builders.place()?;
+        let mut user = user.clone();
+        user.service = user.service.in_background();
         let builder = Builder {
-            user: user.clone(),
+            user,
             settings: settings.clone(),
             folder,
             recipe,
@@ -117,7 +119,6 @@ impl<S: MailService, R: Recipe> Builder<S, R> {
             let block = UidSet::from_iter(uids.range(..=first | (SUMMARY_BLOCK_UIDS - 1)));
             uids -= &block;
             let _turn = self.settings.summaries.turns.acquire().await;
-            drop(self.user.service.admit(&self.user.account, true).await?);
             (contain_waiting(std::pin::pin!(self.block(block))).await).ok_or(Failure::Broken)??;
         }
         Ok(())

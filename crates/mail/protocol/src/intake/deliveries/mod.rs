@@ -11,6 +11,7 @@ use candor_mime::Structure;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::task::JoinHandle;
 
+use super::uploading::Parcel;
 use super::{Saved, Target};
 use crate::MailService;
 pub(crate) use filing::{Filed, Orders};
@@ -25,6 +26,8 @@ pub(super) struct Deliveries<S: MailService> {
     service: S,
     list: Vec<Progress>,
     uploaded_bytes: u64,
+    /// See [`Change::AppendIfPlain`].
+    pub is_only_if_plain: bool,
 }
 
 /// To one target.
@@ -35,6 +38,43 @@ pub(super) struct Progress {
     renewals: Option<Renewals>,
     /// Absent while under way.
     outcome: Option<Result<Saved, Refusal>>,
+}
+
+/// The place of a piece that is sent before the one in front of it has been answered.
+pub(super) struct NextPiece<S> {
+    service: S,
+    target: Target,
+    upload: UploadId,
+    offset: u64,
+}
+
+impl<S: MailService> NextPiece<S> {
+    pub async fn send(self, parcel: &Parcel) -> Result<Reply, Refusal> {
+        let request = piece_request(&self.target, self.upload, self.offset, parcel);
+        self.service.call(request).await
+    }
+}
+
+fn piece_request(target: &Target, upload: UploadId, offset: u64, parcel: &Parcel) -> Request {
+    let change = Change::Upload {
+        upload,
+        offset,
+        piece: parcel.piece.clone(),
+        mail_bytes: match target.may_be_redirected {
+            true => 0,
+            false => parcel.mail_bytes,
+        },
+    };
+    request(target, change, None)
+}
+
+fn request(target: &Target, change: Change, watch: Option<Watch>) -> Request {
+    Request {
+        account: target.account.clone(),
+        incarnation: target.incarnation,
+        operation: Operation::Change(change),
+        watch,
+    }
 }
 
 /// A task that keeps an upload's lease from running out, until this is dropped.
@@ -70,6 +110,7 @@ impl<S: MailService> Deliveries<S> {
             service,
             list: targets.into_iter().map(begin).collect(),
             uploaded_bytes: 0,
+            is_only_if_plain: false,
         }
     }
 
@@ -83,12 +124,27 @@ impl<S: MailService> Deliveries<S> {
         }
     }
 
-    /// The change that the piece is for has at least `mail_bytes` of mail.
-    pub async fn upload(&mut self, piece: Bytes, mail_bytes: u64) {
+    /// For the piece that follows one of `bytes`, which is the next to be uploaded. `None` unless
+    /// there is a single target, and that has taken all pieces so far, and at least one.
+    pub fn piece_after(&self, bytes: usize) -> Option<NextPiece<S>> {
+        let [only] = &self.list[..] else {
+            return None;
+        };
+        let upload = only.upload.filter(|_| only.outcome.is_none())?;
+        Some(NextPiece {
+            service: self.service.clone(),
+            target: only.target.clone(),
+            upload,
+            offset: self.uploaded_bytes + bytes as u64,
+        })
+    }
+
+    /// With a `result`, the piece has been sent as a [`NextPiece`], and is not sent again.
+    pub async fn upload(&mut self, parcel: &Parcel, result: Option<Result<Reply, Refusal>>) {
         let (service, offset) = (&self.service, self.uploaded_bytes);
-        let upload = |it| Progress::upload(it, service, offset, piece.clone(), mail_bytes);
-        for_each_under_way(&mut self.list, piece.len(), upload).await;
-        self.uploaded_bytes += piece.len() as u64;
+        let upload = |it| Progress::upload(it, service, offset, parcel, result.clone());
+        for_each_under_way(&mut self.list, parcel.piece.len(), upload).await;
+        self.uploaded_bytes += parcel.piece.len() as u64;
     }
 
     pub async fn append(
@@ -98,6 +154,7 @@ impl<S: MailService> Deliveries<S> {
         structure: Structure,
     ) -> Vec<Result<Saved, Refusal>> {
         let (service, uploaded) = (&self.service, self.uploaded_bytes);
+        let is_only_if_plain = self.is_only_if_plain;
         let append = |it| {
             Progress::append(
                 it,
@@ -106,6 +163,7 @@ impl<S: MailService> Deliveries<S> {
                 last_piece.clone(),
                 blocks,
                 &structure,
+                is_only_if_plain,
             )
         };
         for_each_under_way(&mut self.list, last_piece.len(), append).await;
@@ -175,8 +233,8 @@ impl Progress {
         &mut self,
         service: &impl MailService,
         offset: u64,
-        piece: Bytes,
-        mail_bytes: u64,
+        parcel: &Parcel,
+        result: Option<Result<Reply, Refusal>>,
     ) {
         let sent = async {
             let upload = self.upload.map_or_else(new_upload_id, Ok)?;
@@ -184,17 +242,11 @@ impl Progress {
                 let renewal = self.request(Change::RenewUpload { upload }, None);
                 self.renewals = Some(Renewals::start(service.clone(), renewal));
             }
-            let change = Change::Upload {
-                upload,
-                offset,
-                piece,
-                mail_bytes: if self.target.may_be_redirected {
-                    0
-                } else {
-                    mail_bytes
-                },
+            let result = match result {
+                Some(result) => result,
+                None => (service.call(piece_request(&self.target, upload, offset, parcel))).await,
             };
-            match service.call(self.request(change, None)).await {
+            match result {
                 // The limit on uploads follows from the quota.
                 Err(Refusal::OverLimit(_)) if self.target.may_be_redirected => {
                     Err(Refusal::OverQuota)
@@ -216,11 +268,16 @@ impl Progress {
         last_piece: Bytes,
         blocks: &[Block],
         structure: &Structure,
+        is_only_if_plain: bool,
     ) {
         let target = &self.target;
-        let change = Change::Append {
-            folder: target.folder.clone(),
-            message: self.message(uploaded_bytes, last_piece, blocks, structure),
+        let message = self.message(uploaded_bytes, last_piece, blocks, structure);
+        let change = match is_only_if_plain {
+            true => Change::AppendIfPlain { message },
+            false => Change::Append {
+                folder: target.folder.clone(),
+                message,
+            },
         };
         let reply = service.call(self.request(change, target.watch)).await;
         let outcome = reply.and_then(saved);
@@ -257,12 +314,7 @@ impl Progress {
     }
 
     fn request(&self, change: Change, watch: Option<Watch>) -> Request {
-        Request {
-            account: self.target.account.clone(),
-            incarnation: self.target.incarnation,
-            operation: Operation::Change(change),
-            watch,
-        }
+        request(&self.target, change, watch)
     }
 }
 

@@ -6,9 +6,32 @@ use candor_store::Position;
 
 use crate::active::dispatch::ACK_LATE_AFTER;
 
+const MAX_ALLOWANCE: Duration = Duration::from_secs(1);
+
+/// Times the first acker. While even that is slow, all disks have queues, and asking a further one
+/// would only lengthen them. So the others get more time too.
+#[derive(Default)]
+pub(super) struct Pace {
+    /// Log that has left, and when.
+    timed: Option<(Position, Duration)>,
+    /// What is added to each limit.
+    pub allowance: Duration,
+}
+
+impl Pace {
+    pub fn observe(&mut self, released: Position, on_acker: Position, now: Duration) {
+        if let Some((_, since)) = self.timed.take_if(|(timed, _)| on_acker >= *timed) {
+            self.allowance = MAX_ALLOWANCE.min(2 * now.saturating_sub(since + ACK_LATE_AFTER));
+        }
+        if on_acker < released && self.timed.is_none() {
+            self.timed = Some((released, now));
+        }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Lateness {
-    /// The oldest log that the disk owes, and since when.
+    /// The oldest log that the disk owes, and from when its time counts.
     owed: Option<(Position, Duration)>,
     due: Position,
     /// It was late with the last log that it saved. So the next group goes to a further disk at once,
@@ -17,7 +40,7 @@ pub(super) struct Lateness {
 }
 
 impl Lateness {
-    pub fn observe(&mut self, holds: Position, due: Position, now: Duration) {
+    pub fn observe(&mut self, holds: Position, due: Position, now: Duration, pace: &Pace) {
         if let Some((_, since)) = self.owed.take_if(|(owed, _)| holds >= *owed) {
             self.was_late = now >= since + ACK_LATE_AFTER;
         } else if due > self.due && holds >= due {
@@ -25,7 +48,7 @@ impl Lateness {
         }
         self.due = due;
         if holds < due && self.owed.is_none() {
-            self.owed = Some((due, now));
+            self.owed = Some((due, now + pace.allowance));
         }
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use candor_store::{Epoch, Position};
 
-use super::lateness::Lateness;
+use super::lateness::{Lateness, Pace};
 use crate::active::WINDOW_BYTES;
 use crate::context::{BATCH_BYTES, Context};
 use crate::stand_in::Request;
@@ -29,6 +29,8 @@ pub(super) struct StandInFeed {
     /// When it last saved more, or was sent something while it owed nothing.
     progressed: Duration,
     pub lateness: Lateness,
+    /// See [`Pace`].
+    allowance: Duration,
     /// It could not save what it was last sent.
     pub is_refusing: bool,
     /// How often in a row its log was secured elsewhere, and it never saved that.
@@ -43,15 +45,22 @@ impl StandInFeed {
         }
     }
 
-    pub fn observe(&mut self, paired: Position, secured: Position, now: Duration) {
+    pub fn observe(&mut self, paired: Position, secured: Position, now: Duration, pace: &Pace) {
         // Log that another disk has secured is not sent again, so it is not owed for long.
-        if self.due <= secured && now >= self.progressed + SEND_AGAIN_AFTER {
+        if self.due <= secured && now >= self.progressed + SEND_AGAIN_AFTER + pace.allowance {
             *self = Self {
                 misses: (self.misses).saturating_add((self.saved < self.sent).into()),
                 ..Self::default()
             };
         }
-        self.lateness.observe(self.saved, paired.min(self.due), now);
+        self.allowance = pace.allowance;
+        self.lateness
+            .observe(self.saved, paired.min(self.due), now, pace);
+    }
+
+    /// One that never saved its last log is not waited for again.
+    pub fn is_overdue(&self, limit: Duration, now: Duration) -> bool {
+        self.is_refusing || self.misses > 0 || self.lateness.has_owed_for(limit, now)
     }
 
     pub fn is_silent(&self, now: Duration) -> bool {
@@ -71,19 +80,23 @@ impl StandInFeed {
         }
     }
 
+    /// Returns whether it has begun to send some log again.
     pub fn ship(
         &mut self,
         cx: &mut Context,
         node: NodeId,
         active: (Epoch, InstanceId),
         unsecured: Range<Position>,
-    ) {
+        may_give_way: bool,
+    ) -> bool {
         if unsecured.is_empty() {
-            return;
+            return false;
         }
         self.due = unsecured.end;
         let mut needed = self.saved.max(unsecured.start);
-        if self.sent <= needed || cx.since(self.progressed) >= SEND_AGAIN_AFTER {
+        let is_repeat =
+            self.sent > needed && cx.since(self.progressed) >= SEND_AGAIN_AFTER + self.allowance;
+        if self.sent <= needed || is_repeat {
             (self.sent, self.progressed) = (self.sent.min(needed), cx.now);
         }
         let mut next = self.sent.max(needed);
@@ -97,12 +110,20 @@ impl StandInFeed {
                 Some(records) => {
                     next = next + records.iter().map(|it| it.len() as u64).sum::<u64>();
                     self.sent = next;
-                    cx.ask_stand_in(node, Request::Save { active, records });
+                    cx.ask_stand_in(
+                        node,
+                        Request::Save {
+                            active,
+                            records,
+                            may_give_way,
+                        },
+                    );
                 }
                 None if self.skip_to_commit(cx) => (next, needed) = (self.saved, self.saved),
-                None => return,
+                None => break,
             }
         }
+        is_repeat
     }
 
     /// Leaves out log that was committed without a third disk, and has left memory since. A new record

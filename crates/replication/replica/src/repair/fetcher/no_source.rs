@@ -28,11 +28,12 @@ impl Fetcher {
         }
     }
 
-    /// This copy's disk, its log, what was set aside and the archive have all failed the page.
+    /// This copy's disk, its log, the stand-ins, what was set aside and the archive have all failed the page.
     fn has_tried_all(&self, cx: &Context, page: PageId) -> bool {
         self.is_exhausted(page)
             && (!cx.pacer.has_archive() || self.attempts.has_exhausted_archive(page))
             && !is_unreadable(cx, page)
+            && !cx.awaits_holder(cx.store.version(page).position)
             && !self.attempts.is_unread_in_set_aside(page)
     }
 

@@ -13,8 +13,14 @@ use crate::repair::{SourceFailure, fetch_pages};
 
 /// One find starts a sweep, which finds the rest.
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+/// A peer with the same damage has its own disk to spare, and mostly says no.
+const AVOID_DAMAGED_PEER_FOR: Duration = Duration::from_secs(2);
 
 impl Fetcher {
+    pub(super) fn is_damaged_too(&self, cx: &Context, peer: NodeId) -> bool {
+        (self.damaged_peers.get(&peer)).is_some_and(|&at| cx.since(at) < AVOID_DAMAGED_PEER_FOR)
+    }
+
     /// For a page that came from this copy's own log. The peers may have lost it too, and should find
     /// that out while they have their log. Asking for it makes them look. The answers are not needed.
     pub(super) fn warn_peers(&mut self, cx: &mut Context, page: PageId) {
@@ -52,6 +58,7 @@ impl Fetcher {
                 Some(None) => {
                     if !self.is_exhausted(page) {
                         cx.pacer.note_shared_damage(cx.now);
+                        self.damaged_peers.insert(from, cx.now);
                     }
                     cx.cases.refuse(page, from, SourceFailure::Damaged);
                     self.attempts.failed(page, supplier, true);

@@ -6,18 +6,23 @@ use bytes::Bytes;
 use candor_tls::Connector;
 use tonic::Status;
 
+use super::elections::Elections;
 use super::endpoints::{Endpoints, Sharing};
 use super::messages::{
     COMPARE_CREATE_REVISION, COMPARE_VALUE, Compare, PutRequest, RangeRequest, RequestOp,
     TxnRequest, TxnResponse,
 };
+use super::rpc::Connection;
 use super::vote::ClusterId;
 use super::{Compaction, Watch, compaction};
 use crate::coordinator::CoordinatorError;
-use crate::coordinator::backend::{Batch, ConnectionCount, Progress, Swap, Values, complete};
+use crate::coordinator::backend::{
+    AskStatus, Batch, ConnectionCount, Progress, Swap, Values, complete,
+};
 
 pub struct Client {
     endpoints: Arc<Endpoints>,
+    elections: Elections,
 }
 
 impl Client {
@@ -28,40 +33,28 @@ impl Client {
         start_ends: tokio::time::Instant,
     ) -> Result<Self, CoordinatorError> {
         let endpoints = Arc::new(Endpoints::new(urls, tls, made, start_ends)?);
-        Ok(Self { endpoints })
+        Ok(Self {
+            endpoints,
+            elections: Elections::new(start_ends),
+        })
     }
 
-    /// For the progress, it then asks the member that answered how far it has come.
     pub async fn transact(
         &self,
         batch: &Batch,
     ) -> Result<(Values, Option<Progress>), CoordinatorError> {
-        let (values, progress) = self
-            .endpoints
-            .first_answer(Sharing::Shared, |mut connection| {
-                let request = txn_request(batch);
-                async move {
-                    let response = connection.txn(request).await?;
-                    if !batch.wants_progress {
-                        return Ok((values(response), None));
-                    }
-                    let status = connection.status().await?;
-                    // Behind a proxy it may be another member, and one that lags is no restore.
-                    if status
-                        .as_ref()
-                        .is_some_and(|it| it.header.revision < response.header.revision)
-                    {
-                        return Err(Status::aborted("its status is older than its last answer"));
-                    }
-                    let progress = Progress {
-                        revision: response.header.revision.unsigned_abs(),
-                        raft_index: status.map(|it| it.raft_index),
-                        raft_term: response.header.raft_term,
-                    };
-                    Ok((values(response), Some(progress)))
-                }
-            })
-            .await?;
+        let call = |connection| transact_on(connection, batch);
+        // A write that a member has passed to a dead leader is never answered.
+        let again = async {
+            self.elections.await_new_leader(&self.endpoints).await;
+            self.endpoints.first_answer(Sharing::Shared, call).await
+        };
+        let (values, progress) = tokio::select! {
+            biased;
+            outcome = self.endpoints.first_answer(Sharing::Shared, call) => outcome?,
+            Ok(answer) = again => answer,
+        };
+        progress.inspect(|it| self.elections.note_term(it.raft_term));
         Ok((complete(values, &batch.gets)?, progress))
     }
 
@@ -86,6 +79,10 @@ impl Client {
         self.endpoints.strays()
     }
 
+    pub fn silent_members(&self) -> Vec<String> {
+        self.endpoints.silent_members()
+    }
+
     pub fn last_cluster(&self) -> Option<u64> {
         self.endpoints.last_chosen.lock().map(|it| it.0)
     }
@@ -97,6 +94,31 @@ impl Client {
     pub fn forget_silent_connections(&self) {
         self.endpoints.forget_silent_connections();
     }
+}
+
+async fn transact_on(
+    mut connection: Connection,
+    batch: &Batch,
+) -> Result<(Values, Option<Progress>), Status> {
+    let (request, mut beside) = (txn_request(batch), connection.clone());
+    let (response, status) = match batch.status {
+        AskStatus::Never => return Ok((values(connection.txn(request).await?), None)),
+        AskStatus::Beside => tokio::try_join!(connection.txn(request), beside.status())?,
+        AskStatus::After => (connection.txn(request).await?, connection.status().await?),
+    };
+    let revision = response.header.revision.unsigned_abs();
+    let reached = (status.as_ref()).map_or(revision, |it| it.header.revision.unsigned_abs());
+    // Behind a proxy it may be another member, and one that lags is no restore.
+    if batch.status == AskStatus::After && reached < revision {
+        return Err(Status::aborted("its status is older than its last answer"));
+    }
+    let progress = Progress {
+        revision,
+        raft_index: status.map(|it| it.raft_index),
+        revision_at_index: reached.min(revision),
+        raft_term: response.header.raft_term,
+    };
+    Ok((values(response), Some(progress)))
 }
 
 fn values(response: TxnResponse) -> Values {

@@ -4,18 +4,23 @@
 //! replaced member that was started before `member add`. So a connection carries no request until
 //! it has named its cluster, and that cluster has won the vote in `vote.rs`.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use candor_dial::{Destination, Race};
 use candor_tls::Connector;
+use futures_util::StreamExt;
 use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 use tonic::Status;
 use tonic::transport::Endpoint;
 
+use super::elections::ASK_EVERY;
 use super::rpc::{Connection, explain};
 use super::vote::{self, ClusterId, Identity};
 use crate::coordinator::CoordinatorError;
@@ -30,6 +35,8 @@ const HEAD_START_IN_FLEET_START: Duration = Duration::from_millis(1200);
 const TRY_ALL_ADDRESSES_WITHIN: Duration = Duration::from_millis(500);
 /// How long a vote waits for servers that could still change it.
 const VOTE_TIMEOUT: Duration = Duration::from_millis(500);
+/// A busy server may miss one.
+const SURVEYS_UNTIL_SILENT: usize = 2;
 
 pub struct Endpoints {
     urls: Vec<Arc<Url>>,
@@ -41,6 +48,10 @@ pub struct Endpoints {
 }
 
 struct Url {
+    /// As in the config.
+    text: String,
+    /// For each survey of the latest few, how many of its servers did not answer for the chosen cluster.
+    missing: Mutex<VecDeque<usize>>,
     endpoint: Endpoint,
     name: Destination,
     tls: Option<Connector>,
@@ -55,6 +66,8 @@ struct Server {
     connection: Mutex<Option<Connection>>,
     /// Its last answer, which keeps its vote while it is silent.
     identity: Mutex<Option<Identity>>,
+    /// Since the last survey ended.
+    has_answered: AtomicBool,
 }
 
 /// Whether a call shares a server's connection or gets one to itself.
@@ -76,12 +89,14 @@ impl Url {
             uri.scheme_str() == Some(scheme) && uri.port().is_some()
         });
         let endpoint = endpoint.ok_or_else(|| CoordinatorError::BadAddress {
-            address: url,
+            address: url.clone(),
             reason: format!("an etcd URL looks like {scheme}://host:2379"),
         })?;
         let (host, port) =
             (endpoint.uri().host().zip(endpoint.uri().port_u16())).expect("it has a port");
         Ok(Self {
+            text: url,
+            missing: Mutex::default(),
             name: Destination::new(format!("{host}:{port}")),
             endpoint: endpoint.connect_timeout(CONNECT_TIMEOUT),
             tls,
@@ -105,10 +120,26 @@ impl Url {
                     address,
                     connection: Mutex::default(),
                     identity: Mutex::default(),
+                    has_answered: AtomicBool::new(false),
                 }));
             }
         }
         Ok(servers.clone())
+    }
+
+    fn count_missing(&self, chosen: Option<ClusterId>) {
+        let is_missing = |server: &&Arc<Server>| {
+            !server.has_answered.swap(false, Relaxed)
+                || server.identity.lock().map(|it| it.cluster) != chosen
+        };
+        let servers = self.servers.lock().clone();
+        let answering = servers.len() - servers.iter().filter(is_missing).count();
+        // A member may have an address of each family, and listen on only one.
+        let ipv4 = servers.iter().filter(|it| it.address.is_ipv4()).count();
+        let members = ipv4.max(servers.len() - ipv4).max(1);
+        let mut missing = self.missing.lock();
+        missing.push_front(members.saturating_sub(answering));
+        missing.truncate(SURVEYS_UNTIL_SILENT);
     }
 
     fn connect(&self, server: &Server, sharing: Sharing) -> Connection {
@@ -209,6 +240,31 @@ impl Endpoints {
         (outcome.await).map_err(|failures| CoordinatorError::Unavailable(failures.join("; ")))
     }
 
+    /// Asks every server until one has a leader in a later term. The next call begins with that server.
+    pub async fn await_term_after(&self, term: u64) -> u64 {
+        let ask = async |(place, url): (usize, &Url), (number, server): (usize, Arc<Server>)| loop {
+            let asked_at = Instant::now();
+            if let Ok(Some(status)) = url.connect(&server, Sharing::Shared).status().await
+                && status.header.raft_term > term
+                && !self.is_outvoted(ClusterId(status.header.cluster_id))
+            {
+                self.race.prefer(place);
+                url.race.prefer(number);
+                return status.header.raft_term;
+            }
+            sleep_until(asked_at + ASK_EVERY).await;
+        };
+        let mut asking = FuturesUnordered::new();
+        for (place, url) in self.urls.iter().enumerate() {
+            let servers = url.servers.lock().clone().into_iter().enumerate();
+            asking.extend(servers.map(|server| ask((place, url), server)));
+        }
+        match asking.next().await {
+            Some(term) => term,
+            None => std::future::pending().await,
+        }
+    }
+
     async fn admit(&self, server: &Server, connection: &Connection) -> Result<(), Status> {
         if self.identities().len() == 1 {
             return Ok(());
@@ -244,7 +300,20 @@ impl Endpoints {
         }
         if self.identities().len() > 1 {
             self.hold_vote(Vote::UntilAllAnswer).await;
+            let chosen = *self.chosen.lock();
+            self.urls.iter().for_each(|url| url.count_missing(chosen));
         }
+    }
+
+    /// The URL of each member that the latest surveys have missed.
+    pub fn silent_members(&self) -> Vec<String> {
+        let silent = self.urls.iter().flat_map(|url| {
+            let missing = url.missing.lock();
+            let throughout = missing.iter().min().copied();
+            let count = throughout.filter(|_| missing.len() == SURVEYS_UNTIL_SILENT);
+            vec![url.text.clone(); count.unwrap_or(0)]
+        });
+        silent.collect()
     }
 
     async fn hold_vote(&self, until: Vote) {
@@ -253,6 +322,7 @@ impl Endpoints {
             let identify = |mut connection: Connection| async move { connection.identify().await };
             if let Ok(identity) = url.ask(server, Sharing::Shared, identify).await {
                 *server.identity.lock() = Some(identity);
+                server.has_answered.store(true, Relaxed);
                 answered.notify_one();
             }
         };

@@ -2,6 +2,7 @@
 
 mod client;
 mod compaction;
+mod elections;
 mod endpoints;
 mod messages;
 mod rpc;

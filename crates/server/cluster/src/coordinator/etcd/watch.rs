@@ -5,9 +5,11 @@
 //! is still to come.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures_util::future::select_all;
 use tokio::sync::mpsc;
-use tokio::time::timeout;
+use tokio::time::sleep;
 use tonic::{Status, Streaming};
 
 use super::endpoints::Endpoints;
@@ -18,6 +20,11 @@ use super::rpc::{Connection, explain};
 use super::vote::ClusterId;
 use crate::coordinator::CoordinatorError;
 use crate::coordinator::backend::{Entry, HEARTBEAT, PAGE_ENTRIES};
+
+/// A read that was passed to a dead leader may hang for long after the election. So others follow it.
+const PROBES_AFTER_HEARTBEATS: [u32; 4] = [1, 3, 4, 5];
+const ELECTION_ERRORS: [&str; 2] = ["etcdserver: leader changed", "etcdserver: no leader"];
+const PAUSE_IN_AN_ELECTION: Duration = Duration::from_millis(50);
 
 pub struct Watch {
     connection: Connection,
@@ -106,22 +113,49 @@ impl Watch {
     }
 
     async fn follow(&mut self) -> Result<Vec<KeyValue>, Status> {
-        _ = timeout(HEARTBEAT, self.await_news()).await;
-        if let Some(response) = self.arrived.take() {
-            let response = unbroken(response?)?;
-            self.revision = self.revision.max(response.header.revision);
-            return Ok(response.events.into_iter().map(|event| event.kv).collect());
-        }
         // A linearizable read proves the connection and that the member is part of a quorum.
         // A ping or a progress request would prove only the first.
-        let probe = RangeRequest {
-            key: self.prefix.clone(),
-            ..RangeRequest::default()
-        };
-        if self.connection.range(probe).await?.header.revision < self.revision {
-            return Err(Status::aborted("etcd went back to an older revision"));
+        let probes = PROBES_AFTER_HEARTBEATS.map(|beats| {
+            let (connection, key) = (self.connection.clone(), self.prefix.clone());
+            Box::pin(async move {
+                sleep(HEARTBEAT * beats).await;
+                read_revision(connection, key).await
+            })
+        });
+        let known = self.revision;
+        tokio::select! {
+            biased;
+            () = self.await_news() => {}
+            (revision, ..) = select_all(probes) => {
+                if revision? < known {
+                    return Err(Status::aborted("etcd went back to an older revision"));
+                }
+            }
         }
-        Ok(Vec::new())
+        let Some(response) = self.arrived.take() else {
+            return Ok(Vec::new());
+        };
+        let response = unbroken(response?)?;
+        self.revision = self.revision.max(response.header.revision);
+        Ok(response.events.into_iter().map(|event| event.kv).collect())
+    }
+}
+
+/// An election fails the reads that it meets, but the member and its watch go on. Half of the nodes
+/// are a quorum only while that watch lasts, and a lost site often takes etcd's leader along.
+/// A split vote takes seconds, so it keeps trying. The caller gives up once another member answers.
+async fn read_revision(mut connection: Connection, key: Vec<u8>) -> Result<i64, Status> {
+    let probe = RangeRequest {
+        key,
+        ..RangeRequest::default()
+    };
+    loop {
+        match connection.range(probe.clone()).await {
+            Err(status) if ELECTION_ERRORS.contains(&status.message()) => {
+                sleep(PAUSE_IN_AN_ELECTION).await;
+            }
+            answer => return Ok(answer?.header.revision),
+        }
     }
 }
 

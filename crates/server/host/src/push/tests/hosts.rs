@@ -76,6 +76,7 @@ impl Rig {
                 return_space: false,
                 retire_disk_after: Duration::MAX,
                 tidy_up: || (),
+                sessions: candor_threads::Pool::current(),
                 roster: roster.clone(),
                 identify_folder: Arc::new(|| Ok(candor_replica::DataFolderId(0))),
                 me,
@@ -116,8 +117,9 @@ impl Rig {
         });
         // A first activation must hear from every copy, so it falls to the node in the middle.
         let handed_over = async {
-            while near.assignment(DATABASE).and_then(|it| it.serving()) != Some(active.me()) {
-                near.switchover(DATABASE, active.me());
+            while near.node().assignment(DATABASE).and_then(|it| it.serving()) != Some(active.me())
+            {
+                near.steering().switchover(DATABASE, active.me());
                 sleep(POLL).await;
             }
         };
@@ -128,7 +130,7 @@ impl Rig {
         };
         let creation = Change::CreateAccounts(vec![(user(0), account)]);
         let creation = request(0, Operation::Change(creation));
-        far.call(creation).await.unwrap();
+        far.accounts().call(creation).await.unwrap();
         Self {
             active,
             near,
@@ -153,7 +155,7 @@ fn request(number: usize, operation: Operation) -> Request {
 
 async fn set_quota(host: Host, bytes: u64) {
     let change = Operation::Change(Change::SetQuota { bytes: Some(bytes) });
-    host.call(request(0, change)).await.unwrap();
+    host.accounts().call(request(0, change)).await.unwrap();
 }
 
 async fn quota(lookout: &mut Lookout) -> Option<u64> {
@@ -166,7 +168,7 @@ async fn quota(lookout: &mut Lookout) -> Option<u64> {
 
 /// It has read the account, and has nothing more to hear of the cluster's start.
 async fn settled_lookout(host: &Host) -> Lookout {
-    let mut lookout = host.lookout(&user(0));
+    let mut lookout = host.calls().lookout(&user(0));
     quota(&mut lookout).await;
     while timeout(30 * POLL, lookout.stirred()).await.is_ok() {
         quota(&mut lookout).await;
@@ -183,7 +185,7 @@ fn fill_queue(from: &Host, to: NodeId) {
     let harmless = Frame::Respond(0, Response::Nothing).encode().first;
     for padding in [1 << 20, 1 << 10, 0] {
         let frame = Bytes::from([&harmless[..], &vec![0; padding]].concat());
-        while from.0.links.send(to, Lane::Calls, frame.clone()) {}
+        while from.peers().links.send(to, Lane::Calls, frame.clone()) {}
     }
 }
 
@@ -191,7 +193,7 @@ fn fill_queue(from: &Host, to: NodeId) {
 async fn a_change_that_races_a_read_is_either_seen_or_hinted_at() {
     let rig = Rig::start().await;
     for (host, first) in [(&rig.active, 0), (&rig.near, 1000), (&rig.far, 2000)] {
-        let mut lookout = host.lookout(&user(0));
+        let mut lookout = host.calls().lookout(&user(0));
         for bytes in first..first + 200 {
             let change = tokio::spawn(set_quota(rig.near.clone(), bytes));
             for _ in 0..bytes % 50 * 10 {
@@ -217,7 +219,7 @@ async fn a_hint_that_finds_a_queue_full_is_made_up_for() {
         let mut lookout = settled_lookout(idler).await;
         let (node, hop) = (idler.me(), hop.me());
         fill_queue(congested, hop);
-        congested.tell(Recipient { node, hop }, hint);
+        congested.peers().tell(Recipient { node, hop }, hint);
         assert_stirred(&mut lookout).await;
     }
 }
@@ -228,9 +230,14 @@ async fn a_session_whose_interest_is_dropped_among_leftovers_reads_again() {
     let mut lookout = settled_lookout(&rig.far).await;
     for number in 1..2 * SPARE_INTERESTS {
         let query = request(number, Operation::Query(Query::Quarantined));
-        rig.far.lookout(&user(number)).call(query).await.unwrap();
+        rig.far
+            .calls()
+            .lookout(&user(number))
+            .call(query)
+            .await
+            .unwrap();
     }
-    assert!(rig.active.interests() < SPARE_INTERESTS);
+    assert!(rig.active.copies().interests() < SPARE_INTERESTS);
     assert_stirred(&mut lookout).await;
 }
 
@@ -242,12 +249,12 @@ async fn a_response_that_finds_a_queue_full_ends_the_wait_for_it() {
         verify: false,
     };
     let (near, active) = (rig.near.clone(), rig.active.me());
-    let waiting = tokio::spawn(async move { near.chore(active, DATABASE, endless).await });
+    let waiting = tokio::spawn(async move { near.peers().chore(active, DATABASE, endless).await });
     sleep(30 * POLL).await;
     assert!(!waiting.is_finished());
     fill_queue(&rig.active, rig.near.me());
     let asker = Asker::Peer(rig.near.me(), 0);
-    rig.active.respond(asker, Response::Nothing);
+    rig.active.peers().respond(asker, Response::Nothing);
     // The chore itself gives up only after 30 s.
     let ended = timeout(Duration::from_secs(20), waiting).await;
     assert!(ended.unwrap().unwrap().is_none());
@@ -258,12 +265,16 @@ async fn idle_passives_replace_an_active_that_closed_without_a_word() {
     let rig = Rig::start().await;
     sleep(Duration::from_secs(2)).await;
     rig.active
-        .0
-        .copies
+        .copies()
         .get(&DATABASE)
         .unwrap()
         .close("a test closed it".into());
-    let serving = || rig.near.assignment(DATABASE).and_then(|it| it.serving());
+    let serving = || {
+        rig.near
+            .node()
+            .assignment(DATABASE)
+            .and_then(|it| it.serving())
+    };
     let replaced = async {
         while serving().is_none_or(|node| node == rig.active.me()) {
             sleep(POLL).await;

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 
 use candor_disk::{BLOCK_BYTES, Cause, FileKind};
 
@@ -11,7 +12,11 @@ use crate::log::Record;
 use crate::log::reader::Cursor;
 use crate::log::scan::find_records;
 use crate::routine::Io;
-use crate::{Config, Damage, Finding, LogPoint, Position};
+use crate::{Config, Damage, Epoch, Finding, LogPoint, Position};
+
+/// Gives the records of an epoch that begin within a range, from the file in which a leader's caller
+/// has [synced them](crate::TwinUse::Elsewhere). It may give fewer, as a disk that forgets would.
+pub type OtherFile = dyn Fn(Epoch, Range<Position>) -> Vec<Record> + Send + Sync;
 
 #[derive(Default)]
 pub(crate) struct FoundTwin {
@@ -22,6 +27,9 @@ pub(crate) struct FoundTwin {
     pub reach: Position,
     /// The records of the chain that the log's own file lacks.
     pub supplied: Vec<Record>,
+    /// How many of those only the caller's file had, and where they end.
+    pub records_from_elsewhere: usize,
+    pub elsewhere_end: Position,
     /// The same for the records beyond the chain.
     pub islands: Vec<Record>,
     /// It may have records that could not be read.
@@ -38,13 +46,23 @@ pub(crate) async fn merge(
     checkpoint: LogPoint,
     chain: &mut Vec<Record>,
     beyond: &mut Vec<Record>,
+    elsewhere: &[Record],
 ) -> FoundTwin {
     let (mut found, in_twin) = read(io, config, checkpoint.position).await;
-    if in_twin.is_empty() {
+    if in_twin.is_empty() && elsewhere.is_empty() {
         return found;
     }
     let in_log = by_position(chain.iter().chain(&*beyond).cloned());
     *chain = choose_chain(checkpoint, &in_log, &in_twin);
+    let elsewhere = by_position(elsewhere.iter().cloned());
+    let end = chain.last().map_or(checkpoint, Record::end);
+    for record in follow(end, &[&in_log, &in_twin, &elsewhere]) {
+        if !has(&in_log, &record) && !has(&in_twin, &record) {
+            found.records_from_elsewhere += 1;
+            found.elsewhere_end = record.end_position();
+        }
+        chain.push(record);
+    }
     let end = chain.last().map_or(checkpoint, Record::end);
 
     let last_in_both = chain.iter().take_while(|it| has(&in_twin, it)).last();
@@ -103,8 +121,8 @@ fn has(file: &Records, record: &Record) -> bool {
 /// That is the twin, which is not always written, unless it names a later epoch's commit beyond there.
 fn choose_chain(from: LogPoint, in_log: &Records, in_twin: &Records) -> Vec<Record> {
     let (of_log, of_twin) = (
-        follow(from, [in_log, in_twin]),
-        follow(from, [in_twin, in_log]),
+        follow(from, &[in_log, in_twin]),
+        follow(from, &[in_twin, in_log]),
     );
     let parting = (of_log.iter().zip(&of_twin)).find(|(ours, theirs)| ours.end() != theirs.end());
     let last_epoch = |chain: &[Record]| chain.last().map(|it| it.lsn().epoch);
@@ -119,7 +137,7 @@ fn choose_chain(from: LogPoint, in_log: &Records, in_twin: &Records) -> Vec<Reco
 }
 
 /// The chain that takes each record from the first of the `files` in which one follows.
-fn follow(mut end: LogPoint, files: [&Records; 2]) -> Vec<Record> {
+fn follow(mut end: LogPoint, files: &[&Records]) -> Vec<Record> {
     let mut chain = Vec::new();
     while let Some(record) =
         (files.iter()).find_map(|file| file.get(&end.position).filter(|it| it.follows(&end)))

@@ -2,7 +2,8 @@
 //!
 //! It is a ring of its own, as long as its file: position `p` lies at byte `p % length`.
 //!
-//! 1. The leader's disk counts for every commit, so the leader writes each record to its twin.
+//! 1. The leader's disk counts for every commit, so the leader writes each record to its twin, unless
+//!    its caller has synced that record in a file of its own.
 //! 2. A record that the twin could not take gets its second place from a checkpoint. Its reply waits for that.
 //! 3. The twin may have records that the log lacks. So it is not touched until the log is known to be current.
 //! 4. Nothing after the checkpoint is ever overwritten there, or removed.
@@ -14,6 +15,7 @@ use std::sync::Arc;
 
 use candor_disk::{BLOCK_BYTES, Buffer, FileKind, Request};
 
+pub use merge::OtherFile;
 pub(crate) use merge::{FoundTwin, merge};
 
 use super::Log;
@@ -31,6 +33,8 @@ pub(crate) struct Twin {
     pub reach: Position,
     /// The leader has logged records up to here that the twin did not take.
     pub missed_through: Position,
+    /// The log's file may have a tail that was cut. Only a synced write is sure to replace that.
+    pub is_log_cut: bool,
 }
 
 impl Twin {
@@ -42,6 +46,7 @@ impl Twin {
             whole: checkpoint..found.whole_through,
             reach: found.reach,
             missed_through: Position(0),
+            is_log_cut: false,
         }
     }
 
@@ -54,6 +59,7 @@ impl Twin {
     pub fn cut(&mut self, end: Position) {
         self.whole = self.whole.start.min(end)..self.whole.end.min(end);
         self.missed_through = self.missed_through.min(end);
+        self.is_log_cut = true;
     }
 
     /// The writes that bring it up to `stop`, beginning no later than `applied`. `None` if it cannot take them.

@@ -1,6 +1,7 @@
 //! FETCH. A batch of rows is read, marked seen if need be, and answered message by message.
 
 mod binary;
+mod cold;
 mod excerpt;
 mod listed;
 mod seen;
@@ -15,7 +16,7 @@ use crate::imap::content::{Content, envelope_of, find_missed_parts, structure_of
 use crate::imap::enabled::Enabled;
 use crate::imap::further_items::{FurtherItems, WantedItems};
 use crate::imap::outcome::{Done, Failure, Outcome};
-use crate::imap::output::Output;
+use crate::imap::output::{Mark, Output};
 use crate::imap::pipeline;
 use crate::imap::rows::{Extras, Rows, held_bytes};
 use crate::imap::selection::{OUT_OF_RANGE, Selection};
@@ -116,6 +117,8 @@ struct Tally {
     /// Of the messages that were named by sequence number, those that have not been answered.
     missing: u64,
     has_undecodable: bool,
+    /// No holder has some cold message.
+    has_lost: bool,
     /// What the command keeps in memory besides its rows.
     held_bytes: usize,
 }
@@ -123,6 +126,7 @@ struct Tally {
 impl Tally {
     fn outcome(self) -> Outcome {
         match self.missing {
+            _ if self.has_lost => Err(Refusal::ObjectLost.into()),
             _ if self.has_undecodable => Err(binary::UNKNOWN_ENCODING),
             0 => Ok(Done::Plainly),
             _ => Err(Failure::EXPUNGED),
@@ -150,13 +154,24 @@ async fn answer_rows(
         if column.is_none() && command.excerpts.iter().any(excerpt::needs_parts)
             || shows_parts(command)
         {
+            let mut lost = Vec::new();
             for message in &mut messages {
-                find_missed_parts(selection.user, selection.view.folder(), message).await?;
+                match find_missed_parts(selection.user, selection.view.folder(), message).await {
+                    Err(Failure::Refused(Refusal::ObjectLost)) => lost.push(message.uid),
+                    found => found?,
+                }
             }
+            messages.retain(|it| !lost.contains(&it.uid));
+            tally.has_lost |= !lost.is_empty();
         }
         if command.excerpts.iter().any(|it| it.label.is_binary()) {
             let dropped = binary::drop_undecodable(&mut messages, &command.excerpts);
             tally.has_undecodable |= Box::pin(dropped).await?;
+        }
+        if column.is_none() && selection.user.service.may_have_cold_mail() {
+            let (user, folder) = (selection.user, selection.view.folder());
+            let secured = cold::secure(user, folder, &mut messages, &command.excerpts, marks_seen);
+            tally.has_lost |= Box::pin(secured).await?;
         }
         let wanted = WantedItems {
             save_dates: command.attributes.contains(&Attribute::SaveDate),
@@ -181,7 +196,7 @@ async fn answer_rows(
             false => UidSet::new(),
         };
         let mut queued_bytes = with_rows(&messages);
-        for message in messages {
+        for mut message in messages {
             queued_bytes -= held_bytes(&message);
             if extras.structure || !command.excerpts.is_empty() {
                 let bytes = queued_bytes + message.structure.len();
@@ -195,7 +210,26 @@ async fn answer_rows(
             pace::spend(cell.map_or(0, <[u8]>::len)).await;
             let cell =
                 (label.as_deref().zip(cell)).map(|(label, bytes)| excerpt::Known { label, bytes });
-            if respond(selection, command, message, &further, cell, is_newly_seen).await? {
+            (selection.connection)
+                .make_room_holding(message.content.bytes.len())
+                .await?;
+            let row = begin_row(
+                selection,
+                command,
+                &mut message,
+                &further,
+                cell,
+                is_newly_seen,
+            )?;
+            let (uid, has_flags) = (message.uid, row.has_flags);
+            // Most rows have no excerpt, and are spared the making of that large future.
+            if command.excerpts.is_empty()
+                || put_excerpts(selection, command, message, row, cell).await?
+            {
+                selection.connection.out.put(")\r\n");
+                if has_flags {
+                    selection.view.note_flags_told(uid);
+                }
                 tally.missing = tally.missing.saturating_sub(1);
             }
         }
@@ -227,26 +261,27 @@ fn extras(command: &Fetch) -> Extras {
     extras
 }
 
-/// Puts one whole response, or none. False if the message was expunged meanwhile.
-async fn respond(
+/// A response that has all but its excerpts and its end.
+struct Row {
+    start: Mark,
+    /// What must come before another item.
+    gap: &'static str,
+    has_flags: bool,
+    sources: Vec<excerpt::Source>,
+}
+
+fn begin_row(
     selection: &mut Selection<'_, impl Transport, impl MailService>,
     command: &Fetch,
-    mut message: Message,
+    message: &mut Message,
     further: &FurtherItems,
     cell: Option<excerpt::Known<'_>>,
     is_newly_seen: bool,
-) -> Result<bool, Failure> {
-    let Selection {
-        connection,
-        user,
-        view,
-    } = selection;
-    connection
-        .make_room_holding(message.content.bytes.len())
-        .await?;
+) -> Result<Row, Failure> {
+    let (connection, view) = (&mut *selection.connection, &mut *selection.view);
     let needs_parts = shows_parts(command)
         || cell.is_none() && command.excerpts.iter().any(excerpt::needs_structure);
-    let structure = (needs_parts.then(|| structure_of(&message))).transpose()?;
+    let structure = (needs_parts.then(|| structure_of(message))).transpose()?;
     let has_flags = is_newly_seen || command.attributes.contains(&Attribute::Flags);
     // This response then stands in for an unsolicited one, and needs the items of one.
     let is_news = is_newly_seen || has_flags && view.has_untold_flags(message.uid);
@@ -262,24 +297,44 @@ async fn respond(
         (is_news && is_due && !command.attributes.contains(&attribute)).then_some(attribute)
     });
     if has_flags {
-        view.freshen(&mut message);
+        view.freshen(message);
         view.announce_keywords(&message.flags, &mut connection.out);
     }
     let start = connection.out.mark();
     let attributes = command.attributes.iter().copied().chain(added);
-    let mut gap = begin_response(
+    let gap = begin_response(
         &mut connection.out,
         attributes,
         view,
-        &message,
+        message,
         further,
         structure.as_ref(),
     )?;
     let source_of = |it| excerpt::Source::of(it, structure.as_ref(), message.bytes);
-    let sources = Vec::from_iter(command.excerpts.iter().map(source_of));
-    drop(structure);
+    Ok(Row {
+        start,
+        gap,
+        has_flags,
+        sources: Vec::from_iter(command.excerpts.iter().map(source_of)),
+    })
+}
+
+/// False if the message was expunged meanwhile. The whole row has then been taken back.
+async fn put_excerpts(
+    selection: &mut Selection<'_, impl Transport, impl MailService>,
+    command: &Fetch,
+    mut message: Message,
+    row: Row,
+    cell: Option<excerpt::Known<'_>>,
+) -> Result<bool, Failure> {
+    let Selection {
+        connection,
+        user,
+        view,
+    } = selection;
+    let (start, mut gap) = (row.start, row.gap);
     let mut content = Content::new(user, view.folder(), &mut message);
-    for (excerpt, source) in command.excerpts.iter().zip(sources) {
+    for (excerpt, source) in command.excerpts.iter().zip(row.sources) {
         connection.out.put(gap);
         gap = " ";
         if let Some(cell) = cell {
@@ -303,10 +358,6 @@ async fn respond(
                 failure => Err(failure),
             };
         }
-    }
-    connection.out.put(")\r\n");
-    if has_flags {
-        view.note_flags_told(message.uid);
     }
     Ok(true)
 }

@@ -9,7 +9,9 @@ mod pattern;
 
 use std::time::Duration;
 
-use candor_mail::{Answer, Folder, INBOX, ListedName, MAX_DESCRIBED, Operation, Query};
+use candor_mail::{
+    Answer, Folder, INBOX, ListedName, MAX_DESCRIBED, NAMES_STARTING_LEVEL, Operation, Query,
+};
 use tokio::time::sleep;
 
 use super::status::put_status;
@@ -44,7 +46,9 @@ pub async fn list(
     }
     let settings = connection.settings.clone();
     let mut pace = Pace::new(&settings.searches, &user.account);
-    let mut names = names(out, user, view, &command, &mut pace).await?;
+    // The automaton is large, so it is not kept while the store is asked.
+    let start = stored_start(&compile(&command, out)?, out);
+    let mut names = names(out, user, view, &command, start, &mut pace).await?;
     if !out.namespace().prefix().is_empty() {
         // All the others are under the prefix, which may be under INBOX.
         names.sort_by_key(|it| it.name != INBOX);
@@ -66,22 +70,36 @@ pub async fn list(
     respond(connection, user, &command, &rows, pace).await
 }
 
+/// What the stored name of every match starts with, unless that is nothing.
+fn stored_start(patterns: &Patterns, out: &Output) -> Option<String> {
+    let start = patterns.start().strip_prefix(&out.namespace().path(""))?;
+    (!start.is_empty()).then(|| start.to_owned())
+}
+
 /// An account with many has one such read at the store, however many sessions ask.
 async fn names(
     out: &mut Output,
     user: &User<impl MailService>,
     view: Option<&mut View>,
     command: &List,
+    start: Option<String>,
     pace: &mut Pace<'_>,
 ) -> Result<Vec<ListedName>, Failure> {
+    let with_subscriptions = command.criteria.subscribed || command.returns_subscribed;
     let query = |even_if_many| {
         Operation::Query(Query::Names {
-            with_subscriptions: command.criteria.subscribed || command.returns_subscribed,
+            with_subscriptions,
             even_if_many,
         })
     };
-    let first = match command.form {
-        ListForm::Lsub => Operation::Query(Query::Subscribed),
+    let first = match (command.form, start) {
+        (ListForm::Lsub, _) => Operation::Query(Query::Subscribed),
+        (_, Some(start)) if user.service.level() >= NAMES_STARTING_LEVEL => {
+            Operation::Query(Query::NamesStarting {
+                start,
+                with_subscriptions,
+            })
+        }
         _ => query(false),
     };
     match user.ask_watching(first, view, out).await? {

@@ -15,6 +15,7 @@ pub struct Patterns {
     /// For each 64 states.
     words: Vec<Word>,
     states: usize,
+    start: Option<String>,
 }
 
 #[derive(Clone)]
@@ -30,6 +31,13 @@ struct Word {
 
 impl Patterns {
     pub fn add(&mut self, pattern: &str) {
+        let mut own = pattern.split(['*', '%']).next().unwrap_or_default();
+        // In any mixture of cases, this may be the start of INBOX.
+        if (INBOX.get(..own.len())).is_some_and(|it| it.eq_ignore_ascii_case(own)) {
+            own = shared_start(own, INBOX);
+        }
+        self.start = Some(shared_start(self.start.as_deref().unwrap_or(own), own).to_owned());
+
         let mut bit = self.add_state();
         self.last_word().first |= bit;
         for byte in pattern.bytes() {
@@ -43,6 +51,11 @@ impl Patterns {
             }
         }
         self.last_word().last |= bit;
+    }
+
+    /// Every name that matches starts with this.
+    pub fn start(&self) -> &str {
+        self.start.as_deref().unwrap_or_default()
     }
 
     /// Gives its bit in the last word.
@@ -100,6 +113,11 @@ impl Patterns {
         }
         any != 0
     }
+}
+
+fn shared_start<'a>(one: &'a str, other: &str) -> &'a str {
+    let shared = one.chars().zip(other.chars()).take_while(|(a, b)| a == b);
+    &one[..shared.map(|(it, _)| it.len_utf8()).sum()]
 }
 
 #[cfg(test)]

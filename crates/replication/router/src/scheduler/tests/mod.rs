@@ -1,0 +1,4 @@
+mod fleet;
+mod fleet_cases;
+mod processor;
+mod small_cluster;

@@ -1,0 +1,1 @@
+"""The runs of tests/check-promises."""
