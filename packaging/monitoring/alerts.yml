@@ -38,6 +38,14 @@ groups:
           summary: "A disk of {{ $labels.instance }} is full"
           runbook: docs/operating/runbooks.md#candordiskfull
 
+      - alert: CandorNoRoomOnThirdDisk
+        expr: sum by (job) (candor_databases_putting_off_mail) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} databases put off new mail, since no stand-in has room"
+          runbook: docs/operating/runbooks.md#candornoroomonthirddisk
+
       - alert: CandorCoordinatorDown
         expr: avg by (job) (candor_coordinator_up) < 1
         for: 1m
@@ -53,6 +61,14 @@ groups:
         annotations:
           summary: "etcd takes no writes, so no database can fail over"
           runbook: docs/operating/runbooks.md#candorcoordinatorreadonly
+
+      - alert: CandorOnTwoDisks
+        expr: sum by (job) (candor_databases_on_two_disks) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} databases save their changes on only two disks"
+          runbook: docs/operating/runbooks.md#candorontwodisks
 
       - alert: CandorNodeDown
         expr: up{job="candor"} == 0

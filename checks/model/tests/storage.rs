@@ -235,7 +235,7 @@ fn three_disk_models(mutation: Option<three_disks::Mutation>) -> [ThreeDisks; 3]
             swaps,
             moves_a_copy,
             restores_coordinator,
-            overflows: false,
+            asks_unnamed_node: false,
             sites: [0; 5],
             node_with_files: None,
             mutation,
@@ -262,10 +262,10 @@ fn each_weaker_commit_rule_is_caught() {
         (NO_SILENT_LOSS, DropWithoutCommit),
         (NO_SILENT_LOSS, StandInSkipsRecords),
         (NO_SILENT_LOSS, ReleaseOnTwoCopies),
-        (NO_SILENT_LOSS, EvictWithoutTrace),
         (NO_SILENT_LOSS, SilentStandInIsSkipped),
         (NO_OPERATOR, OnlyNamedNodesAreAsked),
-        (NO_OPERATOR, EvictBesideRoom),
+        (NO_OPERATOR, FullStandInDropsLog),
+        (NO_OPERATOR, GapStaysOpen),
     ] {
         let [model, ..] = three_disk_models(Some(mutation));
         assert_breaks(promise, model);
@@ -273,18 +273,18 @@ fn each_weaker_commit_rule_is_caught() {
 }
 
 #[test]
-fn an_unnamed_node_counts_once_a_named_one_has_the_position() {
+fn an_unnamed_node_counts_once_a_note_or_a_named_one_has_the_position() {
     let model = |mutation| {
         let [model, ..] = three_disk_models(mutation);
         ThreeDisks {
             records: 1,
             swaps: 1,
-            overflows: true,
+            asks_unnamed_node: true,
             ..model
         }
     };
     assert_holds(model(None));
-    let mutation = three_disks::Mutation::OverflowWithoutPosition;
+    let mutation = three_disks::Mutation::UnnamedWithoutTrace;
     assert_breaks(three_disks::NO_SILENT_LOSS, model(Some(mutation)));
 }
 
@@ -352,6 +352,7 @@ fn a_file_outside_the_copies_outlasts_three_that_forget() {
     for (promise, node, mutation) in [
         (THREE_COPIES_FORGET, ACTIVE, CopiesAreEnough),
         (THREE_COPIES_FORGET, ACTIVE, ReleaseWithoutPosition),
+        (THREE_COPIES_FORGET, ACTIVE, EvictWithoutTrace),
         (POWER_CUT_IS_HARMLESS, ACTIVE, OwnFilesHaveOnlyPosition),
         (NO_SILENT_LOSS, ACKER, AckersFilesAreAThirdDisk),
         (THREE_COPIES_FORGET, ACKER, AckersFilesAreNotHeard),

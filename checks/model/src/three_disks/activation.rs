@@ -155,7 +155,6 @@ impl ThreeDisks {
             proposal: None,
             swaps: 0,
             is_thin: false,
-            has_dropped_log: false,
             ..*world
         };
         let verdicts = || self.verdicts.0.lock().expect("no holder panics");

@@ -34,8 +34,10 @@ pub enum Mutation {
     TwoDisksWillDo,
     /// The position goes to the coordinator together with the records, not after their commit.
     NoteAheadOfCommit,
-    /// The commit waits for no third disk, though the reply does.
+    /// Two disks commit while a third is only late, and a note takes its place.
     CommitOnTwoDisks,
+    /// A disk that is back ends the state of two disks without getting what was committed meanwhile.
+    GapStaysOpen,
     UnnamedDiskCounts,
     /// A disk counts while the swap that takes it off is under way.
     LeavingDiskCounts,
@@ -44,7 +46,7 @@ pub enum Mutation {
     StandInSkipsRecords,
     /// A stand-in drops what the active and one acker have.
     ReleaseOnTwoCopies,
-    /// A full stand-in drops records that its others do not show to be committed.
+    /// Full files of a copy's node drop records that their others do not show to be committed.
     EvictWithoutTrace,
     SilentStandInIsSkipped,
     /// Nodes that the record does not name are never asked.
@@ -63,10 +65,10 @@ pub enum Mutation {
     AckersFilesAreAThirdDisk,
     /// An activation hears the files of the active's node and the stand-ins, and no acker's.
     AckersFilesAreNotHeard,
-    /// A full stand-in drops its oldest records, though another node could take the new ones.
-    EvictBesideRoom,
-    /// A node that the record does not name saves the records, and no named one their position.
-    OverflowWithoutPosition,
+    /// A full stand-in drops its oldest records, in place of putting off new mail.
+    FullStandInDropsLog,
+    /// A node that the record does not name saves the records, and nothing that is named their position.
+    UnnamedWithoutTrace,
 }
 
 pub struct ThreeDisks {
@@ -75,8 +77,8 @@ pub struct ThreeDisks {
     pub swaps: u8,
     pub moves_a_copy: bool,
     pub restores_coordinator: bool,
-    /// A full stand-in may leave the records to a node that the record does not name.
-    pub overflows: bool,
+    /// A node that the record does not name may be the third disk.
+    pub asks_unnamed_node: bool,
     /// Each node's site. All the same, in a cluster without sites.
     pub sites: [u8; NODES],
     /// The copy's node whose own files work: [`ACTIVE`] or [`ACKER`]. Without one, those files and
@@ -129,7 +131,7 @@ pub struct World {
     written: u8,
     carried_commits: [u8; MAX_RECORDS],
     committed: u8,
-    /// Clients have been told of the records up to here.
+    /// Clients have been told or shown the records up to here.
     secured: u8,
     /// What each node's copy has synced.
     logs: [u8; NODES],
@@ -145,10 +147,8 @@ pub struct World {
     swaps: u8,
     is_restored: bool,
     forgetful: u8,
-    /// Some committed record is on only two disks, by the rule.
+    /// Some record was committed while every further disk had failed, and has had no third one since.
     is_thin: bool,
-    /// A stand-in has run out of room, in a cluster with sites. The status then promises nothing.
-    has_dropped_log: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -158,13 +158,17 @@ pub enum Step {
     SyncCopy(usize),
     SaveAsStandIn(usize, u8),
     Release(usize),
-    /// Only a copy's own node does that freely. A stand-in does once no node has room.
+    /// Only a copy's own node does that, since its files are no third disk.
     Evict(usize),
     StandInForgets(usize),
     Secure(usize),
+    /// Every further disk has failed.
     CommitWithoutThirdDisk,
+    FillGap,
     Note,
-    Overflow,
+    CommitWithUnnamedNode,
+    /// The stand-in saves the position of what the unnamed node holds.
+    KeepPosition,
     ToggleAcker,
     ToggleStandIn(usize),
     FinishMove,
@@ -260,10 +264,6 @@ impl ThreeDisks {
                     true => world.written,
                     false => world.commit_carried_by(world.held[node]),
                 };
-                let has_no_room = node > ACKER && !self.has(Mutation::EvictBesideRoom);
-                world.is_thin |= has_no_room && world.held[node] & bits_below(gone) != 0;
-                world.has_dropped_log |=
-                    self.has_sites() && world.held[node] & bits_below(gone) != 0;
                 world.held[node] &= !bits_below(gone);
             }
             Step::StandInForgets(node) => {
@@ -288,12 +288,25 @@ impl ThreeDisks {
             }
             Step::Note if self.has(Mutation::NoteAheadOfCommit) => world.noted = world.written,
             Step::Note => (world.noted, world.secured) = (world.committed, world.committed),
-            Step::Overflow => {
-                world.held[SPARE] |= bits_below(world.committed) & !bits_below(world.secured);
-                if !self.has(Mutation::OverflowWithoutPosition) {
-                    world.kept_commits[STAND_IN] = world.committed;
+            Step::FillGap => {
+                if !self.has(Mutation::GapStaysOpen) {
+                    let on_third_copy = bits_below(world.logs[world.stored.third_copy]);
+                    world.held[STAND_IN] |= bits_below(world.committed) & !on_third_copy;
                 }
-                world.secured = world.committed;
+                world.is_thin = false;
+            }
+            Step::CommitWithUnnamedNode => {
+                let paired = self.paired(world, step);
+                world.held[SPARE] |= bits_below(paired) & !bits_below(world.secured);
+                world.committed = world.committed.max(paired);
+                if self.has(Mutation::UnnamedWithoutTrace) {
+                    world.secured = world.committed;
+                }
+            }
+            Step::KeepPosition => {
+                let holds = (world.held[SPARE] | bits_below(world.secured)).trailing_ones() as u8;
+                world.kept_commits[STAND_IN] = world.committed;
+                world.secured = holds.min(world.committed);
             }
             Step::ToggleAcker => {
                 next.is_third_an_acker ^= true;
@@ -345,7 +358,6 @@ impl Model for ThreeDisks {
             is_restored: false,
             forgetful: 0,
             is_thin: false,
-            has_dropped_log: false,
         }]
     }
 
@@ -355,8 +367,12 @@ impl Model for ThreeDisks {
         }
         steps.extend((world.written < self.records).then_some(Step::Write));
         steps.extend([Step::CommitWithoutThirdDisk, Step::Note]);
-        let may_overflow = self.overflows && self.counts(world, |it| it.names(STAND_IN));
-        steps.extend(may_overflow.then_some(Step::Overflow));
+        steps.extend(world.is_thin.then_some(Step::FillGap));
+        if self.asks_unnamed_node {
+            steps.push(Step::CommitWithUnnamedNode);
+            let is_named = self.counts(world, |it| it.names(STAND_IN));
+            steps.extend(is_named.then_some(Step::KeepPosition));
+        }
         let spare = self.moves_a_copy.then_some(SPARE);
         let copies = [ACTIVE, THIRD].into_iter().chain(spare);
         let behind = copies.filter(|&it| world.logs[it] < world.written);
@@ -370,7 +386,8 @@ impl Model for ThreeDisks {
         }
         let may_swap = world.proposal.is_none() && world.swaps < self.swaps;
         for node in [THIRD, STAND_IN, SPARE] {
-            steps.extend([Step::Secure(node), Step::Release(node), Step::Evict(node)]);
+            steps.extend([Step::Secure(node), Step::Release(node)]);
+            steps.extend((self.has(Mutation::FullStandInDropsLog)).then_some(Step::Evict(node)));
             if world.record.names(node) || self.has(Mutation::UnnamedDiskCounts) {
                 let unsecured = world.secured..world.written;
                 steps.extend(unsecured.map(|index| Step::SaveAsStandIn(node, index)));

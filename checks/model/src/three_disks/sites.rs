@@ -30,9 +30,6 @@ impl ThreeDisks {
             });
             kept.trailing_ones() >= world.secured.into()
         };
-        !self.has_sites()
-            || world.has_dropped_log
-            || world.forgetful > 0
-            || self.sites.iter().all(is_outlasted)
+        !self.has_sites() || world.forgetful > 0 || self.sites.iter().all(is_outlasted)
     }
 }

@@ -9,9 +9,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use candor_replica::{FromStandIn, Input, InstanceId, NodeId, NotedCommit, StandIn, ToStandIn};
-use candor_replica::{STAND_IN_FILES, STAND_IN_LOG_FILES, StandInFiles, records_of_own_epoch};
+use candor_replica::{
+    STAND_IN_FILES, STAND_IN_LOG_FILES, StandInFiles, TwoDisks, records_of_own_epoch,
+};
 use candor_store::sabotage::Sabotage;
-use candor_store::{Identity, OtherFile, Record};
+use candor_store::{Identity, OtherFile, Position, Record};
 
 use super::Path;
 use super::process::Local;
@@ -22,8 +24,10 @@ const NOTE_TIME: Duration = Duration::from_millis(4);
 const QUEUE_TIME: Duration = Duration::from_micros(50);
 const NOTE_TIMEOUT: Duration = Duration::from_secs(2);
 const TRY_HUNG_DISK_EVERY: Duration = Duration::from_millis(50);
-/// Small, so that a copy that stays away fills both files.
-const ROOM_BYTES: u64 = 2 << 20;
+/// Small, so that an active's own files fill up and give way.
+const OWN_ROOM_BYTES: u64 = 2 << 20;
+/// A full stand-in puts off new mail, so a scenario that wants one gives it less.
+const ROOM_BYTES: u64 = 1 << 30;
 
 pub(super) type Files = [Vec<u8>; STAND_IN_FILES];
 
@@ -64,6 +68,9 @@ pub(super) struct Desk {
     /// Requests take effect only when the disk has done the write, so a crash before that loses them.
     waiting: Vec<(NodeId, ToStandIn)>,
     is_writing: bool,
+    room: Option<u64>,
+    /// How far this process's copy had committed when it was last checked.
+    checked_commit: Position,
     /// What has come of the notes that this process's copy asked for.
     highest_note: NotedCommit,
     has_had_failed_note: bool,
@@ -76,17 +83,18 @@ impl Desk {
             is_full: Arc::default(),
             written: Arc::default(),
         };
-        let mut stand_in = StandIn::new(
+        let stand_in = StandIn::new(
             files.clone(),
             swarm.config.identity,
             InstanceId(now.as_nanos() as u64),
         );
-        stand_in.set_room(ROOM_BYTES);
         Self {
             stand_in,
             files,
             waiting: Vec::new(),
             is_writing: false,
+            room: None,
+            checked_commit: Position(0),
             highest_note: NotedCommit::default(),
             has_had_failed_note: false,
         }
@@ -113,7 +121,12 @@ impl Cluster {
 
     /// Until its process ends.
     pub fn set_stand_in_room(&mut self, node: NodeId, bytes: u64) {
-        self.process(node).desk.stand_in.set_room(bytes);
+        self.process(node).desk.room = Some(bytes);
+    }
+
+    /// As the active sees it.
+    pub fn two_disks(&self) -> Option<TwoDisks> {
+        self.replica(self.active()?).two_disks()
     }
 
     /// What the records take up that the node has as a stand-in.
@@ -149,7 +162,12 @@ impl Cluster {
             return self.tell(node, TRY_HUNG_DISK_EVERY, Local::StandInWrite);
         }
         let is_full = self.nodes[node].device.is_full();
+        let usual_room = match self.active() == Some(node) {
+            true => OWN_ROOM_BYTES,
+            false => ROOM_BYTES,
+        };
         let desk = &mut self.process(node).desk;
+        desk.stand_in.set_room(desk.room.unwrap_or(usual_room));
         desk.files.is_full.store(is_full, Ordering::Relaxed);
         let handled = desk.stand_in.handle(std::mem::take(&mut desk.waiting));
         desk.is_writing = false;
@@ -195,6 +213,7 @@ impl Cluster {
 
     /// The commit rule (I6), judged by what the disks and the coordinator have really done.
     pub(super) fn check_replies(&mut self, node: NodeId) {
+        self.check_commit(node);
         let confirmed = self.process(node).confirmed.take();
         let Some((position, replica)) = confirmed.zip(self.nodes[node].replica()) else {
             return;
@@ -214,6 +233,31 @@ impl Cluster {
                 || Sabotage::AckBeforePassive.is_on(),
             "early reply: node {node} confirmed the log up to {position}, on {disks:?} disks and without a note"
         );
+    }
+
+    /// Two disks commit only while the operator is told so.
+    fn check_commit(&mut self, node: NodeId) {
+        let Some(replica) = self.nodes[node].replica() else {
+            return;
+        };
+        let (store, is_declared) = (replica.store(), replica.two_disks().is_some());
+        let (timeline, position) = (store.committed_timeline(), store.committed());
+        let must_have_three = replica.serving().is_some() && replica.secures_replies();
+        self.logs.inspect(node, replica, self.now);
+        let before = std::mem::replace(&mut self.process(node).desk.checked_commit, position);
+        let is_sabotaged = [
+            Sabotage::AckBeforePassive,
+            Sabotage::AckBeforeSync,
+            Sabotage::StandInSavesNothing,
+        ];
+        let is_sabotaged = is_sabotaged.into_iter().any(Sabotage::is_on);
+        if position > before && must_have_three && !is_declared && !is_sabotaged {
+            let disks = self.logs.disks_with(timeline, position);
+            assert!(
+                disks.is_none_or(|it| it >= 3),
+                "early commit: node {node} committed the log up to {position} on {disks:?} disks, and does not say so"
+            );
+        }
     }
 
     /// The note lands first, and its answer comes later.

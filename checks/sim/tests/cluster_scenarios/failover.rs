@@ -5,6 +5,7 @@ use candor_replica::{NodeId, RoleName, WaitReason};
 use candor_sim::cluster::{Cluster, NODES, Path};
 use candor_store::Position;
 
+use crate::await_two_disks;
 use crate::{PROMPT, SECOND, assert_delivers_within, assert_mail_flows};
 use crate::{assert_nothing_is_answered, scenario};
 
@@ -51,18 +52,23 @@ fn failovers_in_a_row_each_take_under_three_seconds() {
 }
 
 #[test]
-fn a_slow_hung_paused_or_dead_passive_does_not_slow_commits() {
-    scenario(|cluster, [active, passive, _]| {
+fn a_slow_hung_paused_or_dead_passive_slows_no_commit_or_among_three_nodes_costs_one_wait() {
+    let script = |cluster: &mut Cluster, [active, passive, _]: [NodeId; 3]| {
         let slow: fn(&mut Cluster, NodeId) = |cluster, node| cluster.slow_disk(node, SECOND / 2);
         for harm in [slow, Cluster::hang_disk, Cluster::pause, Cluster::kill] {
             harm(cluster, passive);
+            if cluster.machines().len() == 3 {
+                await_two_disks(cluster, active);
+            }
             assert_mail_flows(cluster, active, 5 * SECOND);
             cluster.free_disk(passive);
             cluster.resume(passive);
             cluster.start(passive);
             cluster.await_health();
         }
-    });
+    };
+    scenario(script);
+    crate::moves::moving(script);
 }
 
 #[test]
@@ -93,6 +99,7 @@ fn an_old_disk_and_a_stale_copy_wait_for_the_dead_third_and_name_it() {
     scenario(|cluster, [dead, old, stale]| {
         cluster.back_up_disk(old);
         cluster.isolate(stale);
+        await_two_disks(cluster, dead);
         assert_mail_flows(cluster, dead, SECOND);
         cluster.kill(dead);
         cluster.roll_back_disk(old);
@@ -186,6 +193,7 @@ fn a_copy_that_is_cut_off_from_the_active_alone_does_not_depose_it() {
     scenario(|cluster, [active, cut_off, other]| {
         let epoch = cluster.assignment().epoch;
         cluster.sever(active, cut_off);
+        await_two_disks(cluster, other);
         assert_mail_flows(cluster, other, 15 * SECOND);
         assert_eq!(cluster.status(cut_off).unwrap().role, RoleName::Leaderless);
         assert_eq!(cluster.assignment().epoch, epoch);

@@ -18,6 +18,7 @@ fn a_twin_that_caught_up_once_does_not_vouch_for_what_the_other_acknowledged_sin
         cluster.run_for(SECOND);
         cluster.await_health();
         cluster.isolate(stale);
+        crate::await_two_disks(cluster, active);
         assert_delivers_within(cluster, active, SECOND);
         cluster.kill(active);
         cluster.switch_twins();

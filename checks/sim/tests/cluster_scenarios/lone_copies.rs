@@ -224,7 +224,8 @@ fn full_stand_ins_make_mail_wait_and_drop_none() {
         give_room(cluster, cluster.stand_in_bytes(NEW) as u64 + 1_000_000);
         let is_refused = |_| cluster.deliver_to(LONE, COLD, 100_000).is_none();
         assert!((0..100).any(is_refused));
-        assert_eq!(waits_for(cluster, LONE), Some(WaitReason::NoSecondCopy));
+        let is_put_off = (cluster.two_disks()).is_some_and(|it| !it.without_room.is_empty());
+        assert!(is_put_off || waits_for(cluster, LONE) == Some(WaitReason::NoSecondCopy));
         move_copy(cluster, PAIR[0], NEW);
         assert_delivers_within(cluster, LONE, SECOND);
         cluster.declare_site_gone(None);

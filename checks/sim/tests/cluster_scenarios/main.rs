@@ -50,6 +50,7 @@ mod three_disks;
 mod three_disks_crossed;
 mod timelines;
 mod twins;
+mod two_disks;
 mod two_liars;
 mod unraised_forcings;
 mod upgrades;
@@ -69,6 +70,8 @@ const SEEDS: u64 = 8;
 const SECOND: Duration = Duration::from_secs(1);
 /// No commit on a calm cluster takes this long, and every timeout is longer.
 const PROMPT: Duration = Duration::from_millis(50);
+/// A disk that has been silent or suspected for this long has failed.
+const FAILS_AFTER: Duration = Duration::from_secs(2);
 
 /// Runs a script on clusters under load, given the active and then the passives. Each run ends
 /// with all the checks of the simulation.
@@ -128,6 +131,20 @@ fn assert_mail_flows(cluster: &mut Cluster, through: NodeId, time: Duration) {
     while cluster.now() < until {
         assert_delivers_within(cluster, through, PROMPT);
         cluster.run_for(PROMPT);
+    }
+}
+
+/// Among three nodes, mail waits for a harmed passive until that counts as failed. That takes two
+/// seconds, or as long again after the nodes have noticed that it is slow.
+#[track_caller]
+fn await_two_disks(cluster: &mut Cluster, through: NodeId) {
+    let deadline = cluster.now() + 2 * FAILS_AFTER + PROMPT;
+    while cluster.two_disks().is_none() {
+        assert_delivers_within(cluster, through, FAILS_AFTER + 2 * PROMPT);
+        assert!(
+            cluster.now() < deadline,
+            "the third disk is still waited for"
+        );
     }
 }
 

@@ -1,4 +1,5 @@
-//! Nobody waits for a node that is merely slow, and a wrong guess or a flapping fault costs little.
+//! Nobody waits for a node that is merely slow, unless it has the only third disk, and then only once.
+//! A wrong guess or a flapping fault costs little.
 
 use std::time::Duration;
 
@@ -6,7 +7,9 @@ use candor_disk::Slowness;
 use candor_replica::{NodeId, Symptom};
 use candor_sim::cluster::{Cluster, NODES, Path};
 
-use crate::{SECOND, assert_delivers_within, assert_mail_flows, scenario, scenario_of};
+use crate::{
+    SECOND, assert_delivers_within, assert_mail_flows, await_two_disks, scenario, scenario_of,
+};
 
 pub const NOTICED_WITHIN: Duration = Duration::from_secs(2);
 pub const BACK_WITHIN: Duration = Duration::from_secs(120);
@@ -65,13 +68,21 @@ pub fn deliver_for(cluster: &mut Cluster, through: NodeId, time: Duration) {
     }
 }
 
+fn among_three_and_five(script: impl Fn(&mut Cluster, [NodeId; 3]) + std::panic::RefUnwindSafe) {
+    scenario(&script);
+    crate::moves::moving(&script);
+}
+
 #[test]
 fn a_slow_active_is_replaced_and_returns_once_it_is_well() {
     for (sicken, symptom) in SICKNESSES {
-        scenario(|cluster, [sick, well, _]| {
+        among_three_and_five(|cluster, [sick, well, _]| {
             let activations = cluster.count(Path::Activation);
             sicken(cluster, sick);
             deliver_for(cluster, well, NOTICED_WITHIN);
+            if cluster.machines().len() == 3 {
+                await_two_disks(cluster, well);
+            }
             assert_mail_flows(cluster, well, 7 * SECOND);
             for node in NODES {
                 assert_eq!(cluster.suspects(node), [(sick, symptom)]);
@@ -99,11 +110,14 @@ fn an_active_whose_disk_stalls_briefly_is_replaced_within_two_seconds() {
 }
 
 #[test]
-fn a_slow_passive_costs_nothing_and_moves_nothing() {
+fn a_slow_passive_moves_nothing_and_is_waited_for_only_among_three_nodes() {
     for (sicken, symptom) in SICKNESSES {
-        scenario(|cluster, [active, sick, well]| {
+        among_three_and_five(|cluster, [active, sick, well]| {
             let activations = cluster.count(Path::Activation);
             sicken(cluster, sick);
+            if cluster.machines().len() == 3 {
+                await_two_disks(cluster, well);
+            }
             assert_mail_flows(cluster, well, 7 * SECOND);
             assert_eq!(cluster.suspects(active), [(sick, symptom)]);
             assert_eq!(cluster.count(Path::Activation), activations);

@@ -69,6 +69,7 @@ fn newer_patches_alone_repair_a_lagging_passive() {
         let lost = lose_writes(cluster, &[passive], |it| _ = it.deliver(active).unwrap());
         restart(cluster, &[passive]);
         cluster.slow_disk(passive, 4 * PROMPT);
+        crate::await_two_disks(cluster, active);
         cluster.start_verification(passive);
         let deadline = cluster.now() + 20 * SECOND;
         while counts(cluster, passive).from_newer_patches == 0 {

@@ -13,14 +13,21 @@ use rand_chacha::ChaCha8Rng;
 use crate::damage::{COLD, deliver_long, log_end, stop_clients};
 use crate::moves::{NEW, OTHER_NEW, move_copy, moving};
 use crate::vouching::sabotaged;
-use crate::{PROMPT, SECOND, assert_delivers_within, assert_mail_flows, scenario};
+use crate::{FAILS_AFTER, PROMPT, SECOND, assert_delivers_within, assert_mail_flows, scenario};
 
-const STAND_INS: [NodeId; 2] = [NEW, OTHER_NEW];
+pub const STAND_INS: [NodeId; 2] = [NEW, OTHER_NEW];
 /// Two slowest round trips through a disk, and the wait between them.
 pub const WITH_A_DETOUR: Duration = Duration::from_millis(22);
-const HARMS: [fn(&mut Cluster, NodeId); 3] = [Cluster::hang_disk, Cluster::pause, Cluster::isolate];
+pub const HARMS: [fn(&mut Cluster, NodeId); 3] =
+    [Cluster::hang_disk, Cluster::pause, Cluster::isolate];
 
-fn drop_acker(cluster: &mut Cluster, node: NodeId) {
+pub const SMALL_ROOM_BYTES: u64 = 2 << 20;
+
+pub fn give_room(cluster: &mut Cluster, bytes: u64) {
+    (STAND_INS.into_iter()).for_each(|it| cluster.set_stand_in_room(it, bytes));
+}
+
+pub fn drop_acker(cluster: &mut Cluster, node: NodeId) {
     cluster.kill(node);
     assert!(cluster.run_until(5 * SECOND, |it| !it.assignment().ackers.contains(&node)));
     cluster.run_for(SECOND / 5);
@@ -39,7 +46,7 @@ pub fn crash(cluster: &mut Cluster, forgetful: &[NodeId], absent: &[NodeId]) {
 }
 
 /// Mail comes, and then two disks forget it. The simulation's own checks notice if that is lost.
-fn forget_mail(cluster: &mut Cluster, liars: [NodeId; 2], absent: &[NodeId]) {
+pub fn forget_mail(cluster: &mut Cluster, liars: [NodeId; 2], absent: &[NodeId]) {
     liars.into_iter().for_each(|it| cluster.back_up_disk(it));
     cluster.deliver_to(liars[0], COLD, 50_000).unwrap();
     crash(cluster, &liars, absent);
@@ -169,11 +176,12 @@ fn no_change_waits_for_the_coordinator_while_one_of_five_nodes_is_dead() {
 }
 
 #[test]
-fn among_three_nodes_a_late_passive_costs_one_short_wait_and_a_note() {
+fn among_three_nodes_a_failed_passive_costs_one_wait_and_then_a_note_for_each_reply() {
     for harm in HARMS {
         scenario(|cluster, [active, _, third]| {
             stop_clients(cluster);
             harm(cluster, third);
+            assert_delivers_within(cluster, active, FAILS_AFTER + 2 * PROMPT);
             for _ in 0..20 {
                 assert_delivers_within(cluster, active, WITH_A_DETOUR);
             }
@@ -204,6 +212,7 @@ fn a_late_passive_costs_one_short_wait_and_its_stand_in_drops_the_log_afterwards
 #[test]
 fn a_full_stand_in_keeps_its_log_and_leaves_the_rest_to_another() {
     moving(|cluster, [active, acker, third]| {
+        give_room(cluster, SMALL_ROOM_BYTES);
         stop_clients(cluster);
         drop_acker(cluster, third);
         cluster.stop_coordinator();
@@ -223,13 +232,13 @@ fn a_node_that_once_failed_as_a_stand_in_still_counts_as_one_with_room() {
     for (failed, other) in [(NEW, OTHER_NEW), (OTHER_NEW, NEW)] {
         moving(|cluster, [active, acker, third]| {
             drop_acker(cluster, third);
-            cluster.set_stand_in_room(failed, 1 << 30);
             // It is asked only while the other is late or out.
             cluster.kill(other);
             cluster.hang_disk(failed);
             cluster.run_for(3 * SECOND);
             cluster.free_disk(failed);
             cluster.start(other);
+            cluster.set_stand_in_room(other, SMALL_ROOM_BYTES);
             stop_clients(cluster);
             cluster.run_for(61 * SECOND);
             cluster.stop_coordinator();
@@ -245,39 +254,11 @@ fn a_node_that_once_failed_as_a_stand_in_still_counts_as_one_with_room() {
 }
 
 #[test]
-fn log_that_was_dropped_since_no_node_had_room_makes_the_database_wait() {
-    moving(|cluster, [active, acker, third]| {
-        stop_clients(cluster);
-        drop_acker(cluster, third);
-        cluster.stop_coordinator();
-        [active, acker]
-            .into_iter()
-            .for_each(|it| cluster.back_up_disk(it));
-        deliver_long(cluster, COLD..COLD + 1);
-        crate::damage::add_log(cluster, 6 << 20);
-        assert!(
-            STAND_INS
-                .iter()
-                .all(|&it| cluster.stand_in_bytes(it) < 3 << 20)
-        );
-        [active, acker]
-            .into_iter()
-            .for_each(|it| cluster.exchange_disk_with_backup(it));
-        crash(cluster, &[], &[]);
-        assert_waits(cluster, WaitReason::LostLog);
-        crash(cluster, &[active, acker], &[]);
-    });
-}
-
-#[test]
 fn a_stand_in_with_room_brings_back_more_log_than_a_ring_holds() {
     moving(|cluster, [active, acker, third]| {
         stop_clients(cluster);
         drop_acker(cluster, third);
         cluster.stop_coordinator();
-        for node in STAND_INS {
-            cluster.set_stand_in_room(node, 1 << 30);
-        }
         for node in [active, acker] {
             cluster.back_up_disk(node);
         }

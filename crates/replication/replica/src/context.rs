@@ -39,6 +39,8 @@ pub(crate) const BATCH_BYTES: u64 = 512 << 10;
 #[derive(Clone, Copy)]
 pub(crate) enum Reader {
     Feed(NodeId),
+    /// A third disk that lacks committed log.
+    Gap,
     Peer(NodeId),
     /// A peer that has a hole in its own log.
     MendingPeer(NodeId),
@@ -62,6 +64,7 @@ pub(crate) struct Context {
     pub health: Health,
     /// As `health` last told them.
     pub suspects: BTreeMap<NodeId, Suspicion>,
+    pub suspected_since: BTreeMap<NodeId, Duration>,
     /// The write that is being timed, with its requests to the log and the twin.
     pub log_write: Option<(SmallVec<[IoId; 3]>, LogWrite)>,
     /// As the gauge last heard it.
@@ -133,6 +136,7 @@ impl Context {
             space: pacer.space(),
             health: pacer.health(),
             suspects: BTreeMap::new(),
+            suspected_since: BTreeMap::new(),
             log_write: None,
             footprint: Footprint::default(),
             pacer,

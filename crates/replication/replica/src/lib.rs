@@ -71,7 +71,7 @@ pub use space::{Fullness, NoRoom, Room, SpaceGauge, SpaceReport};
 pub use stand_in::{FILES as STAND_IN_FILES, LOG_FILES as STAND_IN_LOG_FILES};
 pub use stand_in::{FromStandIn, Handled, NodeInfo, StandIn, StandInFiles, ToStandIn};
 pub use stand_in::{STAND_IN_BASE_BYTES, THREE_DISK_LEVEL, records_of_own_epoch, stand_in_room};
-pub use status::{CopyStatus, KeptLog, KeptLogAlarm, PassiveStatus, RoleName};
+pub use status::{CopyStatus, KeptLog, KeptLogAlarm, PassiveStatus, RoleName, TwoDisks};
 pub use vouch::{Ballot, Stance, Voter};
 pub use vouch::{Enrolment, NodeMemory, NotRestored, Poll, Seen, Vote, VoteBatch, Voters, Watched};
 pub use witnesses::Witnesses;

@@ -172,7 +172,7 @@ impl Replica {
     }
 
     fn heed_health(&mut self) {
-        self.cx.suspects = self.cx.health.suspects();
+        self.cx.take_suspects();
         self.cx.far_nodes = self.cx.health.far_nodes();
         if let Role::Passive(passive) = &mut self.role {
             passive.consider_taking_over(&mut self.cx);

@@ -395,6 +395,7 @@ impl Role {
                 cx.send(node, message);
             }
             (Reader::Feed(node), Self::Active(active)) => active.log_read(cx, node, id, records),
+            (Reader::Gap, Self::Active(active)) => active.gap_read(cx, id, records),
             (Reader::Itself, Self::Candidate(candidate)) => {
                 candidate.fetched(cx.me, from, records.unwrap_or_default());
             }

@@ -71,6 +71,13 @@ pub struct PassiveStatus {
     pub is_acker: bool,
 }
 
+/// A database runs on two disks, since every further one has failed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TwoDisks {
+    /// The nodes that could stand in, but refuse the log. While there are any, new mail is put off.
+    pub without_room: Vec<NodeId>,
+}
+
 /// The log that a copy keeps beyond its ring (I9).
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct KeptLog {

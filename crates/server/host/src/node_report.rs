@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use candor_disk::{DatabaseId, ReadPath};
 use candor_mail::{Database, QuarantineReport};
-use candor_replica::{CopyStatus, SpaceReport};
+use candor_replica::{CopyStatus, SpaceReport, TwoDisks};
 use candor_store::StoreError;
 use serde::{Deserialize, Serialize};
 
@@ -61,6 +61,14 @@ impl Copies {
         let copies = self.values();
         let broken = copies.filter(|it| it.last_broken.lock().is_some_and(|at| now < at + time));
         broken.map(|it| it.id).collect()
+    }
+
+    /// Of those that are active here.
+    pub fn databases_on_two_disks(&self) -> BTreeMap<DatabaseId, TwoDisks> {
+        let two_disks = |copy: &HostedCopy| copy.inspect(|it| it.replica().two_disks()).ok()?;
+        (self.iter())
+            .filter_map(|(&id, copy)| Some((id, two_disks(copy)?)))
+            .collect()
     }
 
     /// See [`Database::accounts_to_pack`].

@@ -381,6 +381,28 @@ impl Change {
         )
     }
 
+    /// Whether it has a message from outside, whose sender may keep no copy once it is confirmed.
+    pub(crate) fn brings_mail(&self) -> bool {
+        matches!(
+            self,
+            Self::Upload { .. }
+                | Self::Append { .. }
+                | Self::AppendBatch { .. }
+                | Self::AppendEach { .. }
+                | Self::AppendIfPlain { .. }
+                | Self::File { .. }
+                | Self::Deliver(_)
+                | Self::Transfer {
+                    step: Step::Add { .. }
+                        | Step::Hide { .. }
+                        | Step::PutBack { .. }
+                        | Step::PutBackAndNote { .. }
+                        | Step::KeepAgain { .. },
+                    ..
+                }
+        )
+    }
+
     /// No client can see the effect of such a change.
     pub fn is_about_upload(&self) -> bool {
         matches!(

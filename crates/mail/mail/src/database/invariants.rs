@@ -46,6 +46,7 @@ impl Database {
         let committing = self.awaiting_commit.iter();
         let committing = committing
             .chain(&self.awaiting_third_party)
+            .chain(&self.awaiting_room)
             .chain(&self.awaiting_note)
             .map(|&(_, id)| id);
         let answering = committing.chain(self.awaiting_proof.values().flatten().copied());

@@ -30,6 +30,8 @@ pub(super) struct Job {
     pub found: Position,
     /// Where the log ended after its last step. Its answer rests on no later record.
     pub log_end: Position,
+    /// Its answer leaves only once the log up to here is secured.
+    pub tells_of: Position,
     pub share: Share,
     pub proof: Option<Proof>,
     pub arrived: Duration,
@@ -80,6 +82,7 @@ impl Job {
             reported: None,
             found,
             log_end: Position(0),
+            tells_of: Position(0),
             share: Share::ToAsk,
             proof,
             arrived: now,

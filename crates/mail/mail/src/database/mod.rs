@@ -14,6 +14,7 @@ mod new_accounts;
 mod packer;
 mod releasing;
 mod reserving;
+mod securing;
 mod shares;
 mod sizes;
 mod slots;
@@ -94,6 +95,8 @@ pub struct Database {
     awaiting_commit: VecDeque<(Position, JobId)>,
     /// Changes that are committed, and whose replies wait for a third disk or a note (I6).
     awaiting_third_party: BTreeSet<(Position, JobId)>,
+    /// Mail that came just as the last third disk filled up.
+    awaiting_room: BTreeSet<(Position, JobId)>,
     lacks_third_party_since: Option<Duration>,
     /// Jobs whose reservation of UIDVALIDITYs, or new account, the coordinator has yet to note.
     awaiting_note: BTreeSet<(Position, JobId)>,
@@ -138,6 +141,7 @@ impl Database {
             awaiting_memory: BTreeMap::new(),
             awaiting_commit: VecDeque::new(),
             awaiting_third_party: BTreeSet::new(),
+            awaiting_room: BTreeSet::new(),
             lacks_third_party_since: None,
             awaiting_note: BTreeSet::new(),
             new_accounts: Default::default(),
@@ -275,8 +279,12 @@ impl Database {
             &request.operation,
             Operation::Change(crate::Change::AppendIfPlain { .. })
         );
+        let brings_mail = matches!(&request.operation, Operation::Change(it) if it.brings_mail());
         match can_wait && self.replica.lacks_third_party() {
             true => Some(self.put_off(call, now)),
+            false if brings_mail && self.replica.limit_for_mail().is_some() => {
+                Some(Refusal::NoRoom)
+            }
             false if is_blind && self.replica.is_stalled() => Some(Refusal::NotBegun),
             false => (!self.load.has_room_for(request)).then_some(Refusal::Unavailable),
         }
@@ -337,7 +345,6 @@ impl Database {
         self.shares.restart();
         self.slots.restart();
         self.awaiting_commit.clear();
-        self.awaiting_third_party.clear();
         self.new_accounts = Default::default();
         self.changing.clear();
         self.awaiting_proof.clear();
@@ -397,7 +404,8 @@ impl Database {
                 job.reply_bytes,
             );
             self.leave_queues(id, job.call.request.account.key());
-            self.awaiting_third_party.remove(&(job.log_end, id));
+            self.awaiting_third_party.remove(&(job.tells_of, id));
+            self.awaiting_room.remove(&(job.tells_of, id));
             self.awaiting_note.remove(&(job.log_end, id));
             self.awaiting_memory.remove(&id);
             self.awaiting_quarantine.remove(&id);

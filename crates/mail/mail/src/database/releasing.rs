@@ -12,12 +12,7 @@ impl Database {
         {
             self.ready.push_back(id);
         }
-        while let Some(&(end, id)) = self.awaiting_third_party.first()
-            && end <= self.replica.secured()
-        {
-            self.awaiting_third_party.pop_first();
-            self.ready.push_back(id);
-        }
+        self.release_secured();
         self.release_noted();
         while let Some((_, account)) = self.changing.pop_front_if(|(end, _)| *end <= applied) {
             self.outputs.push_back(Output::Changed(account));

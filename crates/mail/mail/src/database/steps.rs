@@ -371,7 +371,9 @@ impl Database {
 
     /// If the job has found its answer.
     fn prepare_answer(&mut self, attempt: &Attempt) {
+        let tells_of = self.log_behind_answer(&self.jobs[&attempt.id]);
         let (has_written, job) = (self.log_end() > attempt.start, job!(self, attempt));
+        job.tells_of = tells_of;
         let Stage::Answered(result) = &mut job.stage else {
             return;
         };
@@ -412,10 +414,10 @@ impl Database {
         if let Some(proof) = job.proof.filter(|&proof| !self.replica.is_proven(proof)) {
             return self.awaiting_proof.entry(proof).or_default().push(id);
         }
-        if job.confirms_change() && !self.replica.secure(job.log_end) {
-            self.awaiting_third_party.insert((job.log_end, id));
+        if self.awaits_third_disk(id) {
             return;
         }
+        let job = self.jobs.get_mut(&id).expect("it was just there");
         if let Stage::Answered(result) = std::mem::replace(&mut job.stage, Stage::Run) {
             self.finish(id, *result);
         }

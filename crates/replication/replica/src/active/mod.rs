@@ -162,6 +162,7 @@ impl Active {
     pub fn greet(&mut self, node: NodeId) {
         self.feeds.get_mut(&node).map(Feed::greet_now);
         self.probe_again(node);
+        self.forget_failure_of(node);
     }
 
     pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: Message) {
@@ -206,6 +207,7 @@ impl Active {
                     true => feed.follow(cx, session, &standing, needs_seed),
                     false => feed.restart(),
                 }
+                self.note_disk_of_follower(cx, from, &standing);
             }
             Message::Ack(ack) if ack.probe <= self.dispatch.probe() => feed.acknowledged(cx, ack),
             Message::AskToLead { epoch } if epoch == self.assignment.epoch => {
@@ -304,7 +306,7 @@ impl Active {
         cx.since(progressed) >= cx.activation_timeout(waits)
     }
 
-    /// I6: synced here, on a passive that counts, and on a third disk if one is in reach.
+    /// I6: synced here, on a passive that counts, and on a third disk unless all have failed.
     fn commit(&mut self, cx: &mut Context) {
         self.third.alarm = None;
         if cx.has_stopped() {

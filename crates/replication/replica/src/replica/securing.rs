@@ -1,8 +1,9 @@
-//! When the reply to a change may leave (I6).
+//! When a client may hear of a change (I6).
 
 use candor_store::Position;
 
 use super::Replica;
+use crate::TwoDisks;
 use crate::roles::Role;
 
 impl Replica {
@@ -56,6 +57,23 @@ impl Replica {
     /// now would be stored but not confirmed, and stored again at each try of its sender.
     pub fn lacks_third_party(&self) -> bool {
         matches!(&self.role, Role::Active(active) if active.lacks_third_party())
+    }
+
+    /// Set while this active commits on two disks, or would if a change came.
+    pub fn two_disks(&self) -> Option<TwoDisks> {
+        match &self.role {
+            Role::Active(active) => active.two_disks(&self.cx),
+            _ => None,
+        }
+    }
+
+    /// Set while new mail is put off, since the disks that could be the third have no room.
+    /// No mail beyond this position may be confirmed meanwhile. Other changes go on.
+    pub fn limit_for_mail(&self) -> Option<Position> {
+        match &self.role {
+            Role::Active(active) => active.limit_for_mail(&self.cx),
+            _ => None,
+        }
     }
 
     /// Whether this active has no acker, or has waited long for a commit.

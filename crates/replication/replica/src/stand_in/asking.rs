@@ -10,10 +10,8 @@ impl Context {
         self.level >= THREE_DISK_LEVEL || record.stand_ins.is_some()
     }
 
-    /// A node that has been drained does not count.
     pub fn has_only_three_nodes(&self) -> bool {
-        let mut others = self.nodes.iter().filter(|it| !it.is_draining);
-        others.all(|it| self.placement.copies.contains(&it.id))
+        (self.nodes.iter()).all(|it| self.placement.copies.contains(&it.id))
     }
 
     pub fn reaches(&self, node: NodeId) -> bool {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use candor_disk::DatabaseId;
 use candor_host::DiskNumber;
-use candor_replica::NodeId;
+use candor_replica::{NodeId, TwoDisks};
 use serde::{Deserialize, Serialize};
 
 use super::{Events, Question};
@@ -26,6 +26,7 @@ pub struct NodeTroubles {
     pub oauth_problem: Option<String>,
     /// Since it started, also in the copies that it no longer has.
     pub pages_repaired: u64,
+    pub on_two_disks: BTreeMap<DatabaseId, TwoDisks>,
 }
 
 impl Events {
@@ -37,6 +38,7 @@ impl Events {
             disks_that_kept_lying: self.host.disks().disks_that_kept_lying(),
             oauth_problem: self.oauth_keys.as_ref().and_then(|it| it.problem()),
             pages_repaired: self.host.node().pages_repaired(),
+            on_two_disks: self.host.copies().databases_on_two_disks(),
         }
     }
 

@@ -10,6 +10,7 @@ mod second_look;
 mod sites;
 #[cfg(test)]
 mod tests;
+mod two_disks;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -135,6 +136,7 @@ impl Overview {
         nodes::add_own_reports(&supplement.troubles, &mut nodes, &mut problems);
         disks::raise_stuck(&supplement.troubles, &mut problems);
         databases::add_problems(&status, &mut problems);
+        two_disks::add_problems(&status, &supplement.troubles, &mut problems);
         problems.extend(sites::problems(&status.sites));
         cold::add_problems(&status, &mut problems);
         problems.sort_by_key(|it| (it.severity, it.kind));
@@ -186,6 +188,10 @@ fn judge(problems: &[Problem]) -> (Verdict, String) {
         Some(Severity::Critical) => (
             Verdict::Critical,
             format!("Mail waits or is in danger: {real}."),
+        ),
+        Some(_) if problems.iter().any(|it| it.kind == ProblemKind::TwoDisks) => (
+            Verdict::Attention,
+            format!("Mail flows, but onto only two disks, with {real}."),
         ),
         Some(Severity::Attention) => (
             Verdict::Attention,

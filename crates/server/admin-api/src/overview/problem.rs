@@ -49,6 +49,7 @@ pub enum ProblemKind {
     DatabaseOffline,
     LastResort,
     ShortOfRoom,
+    TwoDisks,
     Quarantine,
     InternalError,
     AccountsInDoubt,

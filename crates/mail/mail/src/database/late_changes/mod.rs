@@ -261,6 +261,22 @@ impl LateChanges {
         *self.last_change.get(slot(account)).unwrap_or(&self.start)
     }
 
+    /// To its mailbox or its access, or else zero. The coordinator's record is the trace of earlier epochs.
+    pub fn last_change_since_start(&self, account: AccountKey) -> Position {
+        let changes = [account, other_part(account)].map(|it| self.last_change_of(it));
+        self.last_since_start(&changes)
+    }
+
+    /// The same, of any account.
+    pub fn last_of_all(&self) -> Position {
+        self.last_since_start(&self.last_change)
+    }
+
+    fn last_since_start(&self, changes: &[Position]) -> Position {
+        let last = changes.iter().copied().max();
+        last.filter(|&it| it > self.start).unwrap_or_default()
+    }
+
     pub fn note_change_of_all(&mut self, end: Position) {
         self.last_change = vec![end; SLOTS];
     }

@@ -1,9 +1,11 @@
-//! How far a third disk is behind the first two, in time. Nothing here bears on what is safe.
+//! How far a third disk is behind the first two, in time.
 
 use std::time::Duration;
 
 use candor_store::Position;
 
+use super::OVERDUE_AFTER;
+use super::failures::FAILS_AFTER;
 use crate::active::dispatch::ACK_LATE_AFTER;
 
 const MAX_ALLOWANCE: Duration = Duration::from_secs(1);
@@ -37,12 +39,14 @@ pub(super) struct Lateness {
     /// It was late with the last log that it saved. So the next group goes to a further disk at once,
     /// and a slow disk costs one wait, not one for each group.
     was_late: bool,
+    has_failed: bool,
 }
 
 impl Lateness {
     pub fn observe(&mut self, holds: Position, due: Position, now: Duration, pace: &Pace) {
         if let Some((_, since)) = self.owed.take_if(|(owed, _)| holds >= *owed) {
             self.was_late = now >= since + ACK_LATE_AFTER;
+            self.has_failed &= now >= since + OVERDUE_AFTER;
         } else if due > self.due && holds >= due {
             self.was_late = false;
         }
@@ -50,6 +54,12 @@ impl Lateness {
         if holds < due && self.owed.is_none() {
             self.owed = Some((due, now + pace.allowance));
         }
+        self.has_failed = holds < due && (self.has_failed || self.has_owed_for(FAILS_AFTER, now));
+    }
+
+    /// That lasts until it has caught up, so that no commit waits while it works off a backlog.
+    pub fn has_failed(&self) -> bool {
+        self.has_failed
     }
 
     pub fn is_late(&self, now: Duration) -> bool {

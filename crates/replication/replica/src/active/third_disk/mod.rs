@@ -1,30 +1,38 @@
-//! The commit rule (I6): a reply needs its record on three disks that the database's record names.
+//! The commit rule (I6): a record is committed once three disks have it, and no timer weakens that.
 //!
-//! Two of them are the active's and an acker's. Log that is on those is *paired*. It is *secured*
-//! once the first of these rows holds for it:
+//! Two of the disks are the active's and an acker's. Log that is on those is *paired*. Lateness only
+//! chooses which further disk is asked next:
 //!
-//! | third party        | is asked                                   | the commit waits for it |
-//! |--------------------|--------------------------------------------|-------------------------|
-//! | the other acker    | always, together with the first            | yes                     |
-//! | a stand-in         | while all before it are late or out        | yes                     |
-//! | an unnamed node    | while the stand-ins are full: [`overflow`] | no: a position follows  |
-//! | the coordinator    | while all disks are overdue or out         | no: its note follows    |
+//! | third disk        | is asked                                           |
+//! |-------------------|----------------------------------------------------|
+//! | the other passive | always, together with the first                    |
+//! | a named stand-in  | while all before it are late or out                |
+//! | any other node    | while all of those are overdue or out: [`unnamed`] |
 //!
-//! A cluster of three nodes has no fourth disk. If its coordinator fails too, paired log is enough.
+//! Only while every one of them has failed does the database run *on two disks*: see [`failures`].
+//! It then commits paired log, which a third disk gets later: see [`gap`]. If a disk without a copy
+//! only lacks room, new mail is put off meanwhile.
+//!
+//! Clients hear of committed log once it is *secured*, so that an activation would miss it. Three disks
+//! that the record names do that. Otherwise the coordinator notes its position. Without the coordinator
+//! only a cluster of three nodes goes on, since it has no fourth disk to lose.
+//!
 //! With sites, log is paired only once it is also in a [`second_site`], and on one of the [`guarantors`].
-//!
 //! Three copies may also forget together. So log that no stand-in has is secured only once a copy's
-//! node has saved it like one: see `node_files`.
+//! node has saved it like one: see [`node_files`].
 
+mod failures;
+mod gap;
 mod guarantors;
 mod lateness;
 mod naming;
 mod node_files;
 mod notes;
-mod overflow;
 mod releasing;
 mod second_site;
 mod stand_in_feed;
+mod survey;
+mod unnamed;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -35,17 +43,19 @@ use candor_store::sabotage::Sabotage;
 use super::Active;
 use crate::context::Context;
 use crate::stand_in::Answer;
-use crate::{Assignment, NodeId, NotedCommit, WaitReason, Waiting};
+use crate::standing::Standing;
+use crate::{Assignment, NodeId, NotedCommit, TwoDisks, WaitReason, Waiting};
+use failures::Failures;
+use gap::Gap;
 use lateness::{Lateness, Pace};
 use node_files::NodeFiles;
 use notes::Notes;
-use overflow::Overflow;
 use stand_in_feed::StandInFeed;
+use survey::Disk;
+use unnamed::Unnamed;
 
-/// A copy's node that has owed paired log for this long is overdue.
-const COPY_OVERDUE_AFTER: Duration = Duration::from_millis(7);
-/// Longer, so that a busy fleet's changes do not fill the coordinator.
-const STAND_IN_OVERDUE_AFTER: Duration = Duration::from_millis(100);
+/// Then a way is tried that needs the coordinator. It is long, so that a busy fleet does not fill that.
+const OVERDUE_AFTER: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct ThirdDisk {
@@ -54,7 +64,13 @@ pub(super) struct ThirdDisk {
     wanted: Position,
     /// Replies up to here went without a third party, among three nodes.
     excused: Position,
-    /// Replies wait, and every disk and the coordinator have failed.
+    /// Every further disk has failed.
+    is_on_two_disks: bool,
+    /// The disks that the record names are all overdue, or have failed.
+    lacks_named_disk: bool,
+    /// Some paired log is not committed.
+    is_commit_owed: bool,
+    /// Changes wait, and every named disk and the coordinator have failed.
     has_no_party: bool,
     /// Replies wait, and every file outside the copies and the coordinator have failed.
     has_no_file: bool,
@@ -63,12 +79,14 @@ pub(super) struct ThirdDisk {
     has_no_guarantor: bool,
     guarantees: guarantors::Guarantees,
     pace: Pace,
-    second_acker: Lateness,
+    second_passive: Lateness,
     feeds: BTreeMap<NodeId, StandInFeed>,
     node_files: BTreeMap<NodeId, NodeFiles>,
     /// How far this node's own are behind the first acker.
     own_files: Lateness,
-    overflow: Overflow,
+    unnamed: Unnamed,
+    failures: Failures,
+    gap: Gap,
     notes: Notes,
     /// The highest commit that the coordinator has noted for this active.
     noted: Position,
@@ -86,15 +104,6 @@ pub(super) struct ThirdDisk {
     pub alarm: Option<Duration>,
 }
 
-/// One of the disks that could secure the paired log, as it stands now.
-struct Disk {
-    holds: Position,
-    /// What it holds lies outside every copy's folder.
-    is_apart: bool,
-    is_overdue: bool,
-    has_failed: bool,
-}
-
 impl ThirdDisk {
     /// Earlier actives have secured what is `committed`, or the record of their epoch does.
     pub fn new(committed: Position) -> Self {
@@ -106,6 +115,11 @@ impl ThirdDisk {
 
     fn owes_note(&self) -> bool {
         self.note_wanted > self.noted
+    }
+
+    fn note_silence(&mut self, node: NodeId, now: Duration) {
+        self.failures.note_silence(node);
+        self.passed_over.entry(node).or_insert(now);
     }
 
     fn set_alarm(&mut self, at: Option<Duration>) {
@@ -170,14 +184,6 @@ impl Active {
         }
     }
 
-    /// How far the ackers that count both have the log, if there are two. Stand-ins can drop that.
-    fn on_both_ackers(&self, cx: &Context) -> Option<(NodeId, Position)> {
-        let mut counted = self.ackers.counted(&self.feeds, cx);
-        let both = [counted.next()?, counted.next()?];
-        let both = both.into_iter().map(|(node, ack)| (node, ack.durable));
-        both.min_by_key(|it| it.1)
-    }
-
     /// Commits what may be, given that the log up to `paired` is on two disks.
     pub(super) fn commit_with_third_disk(&mut self, cx: &mut Context, paired: Position) {
         let disks = self.survey_disks(cx, paired);
@@ -185,43 +191,102 @@ impl Active {
             .paired_across_sites(cx, paired)
             .min(self.guaranteed(cx).0);
         self.third.has_no_guarantor = self.commits_alone(cx) && !self.goes_on_alone(cx);
+        let has_failed = |node| self.third.failures.has_failed(cx, node);
+        let is_on_two_disks = self.needs_three_disks(cx)
+            && disks.iter().all(|it| it.has_failed)
+            && self.unnamed_nodes(cx).all(has_failed);
+        if !std::mem::replace(&mut self.third.is_on_two_disks, is_on_two_disks) {
+            self.third.notes.forget_success();
+        }
         let on_third = disks.iter().map(|it| it.holds).max().unwrap_or_default();
-        let on_three = on_third.min(paired);
-        let has_no_disk = disks.iter().all(|it| it.is_overdue);
-        (cx.store).commit(match has_no_disk || !self.needs_three_disks(cx) {
-            true => paired,
-            false => on_three,
-        });
-        let files = self.survey_files(cx, paired, &disks);
-        self.third.secured = self.third.secured.max(on_three.min(files.hold));
-        let may_overflow = self.secure_with_overflow(cx, paired);
-        let lacks_file = self.third.secured < on_three && files.are_overdue;
+        let (before, on_three) = (cx.store.committed(), on_third.min(paired));
+        if !self.needs_three_disks(cx) {
+            cx.store.commit(paired);
+        } else if is_on_two_disks && self.may_commit_on_two_disks(cx) {
+            cx.store.commit(paired);
+            self.third.gap.widen(before.max(on_three)..paired);
+        } else {
+            cx.store.commit(on_three);
+        }
+        self.third.is_commit_owed = cx.store.committed() < paired;
+        if self.third.gap.is_empty() && cx.store.committed() == cx.store.end().position {
+            self.third.failures.forget_refusals();
+        }
+        self.secure_commits(cx, paired, &disks);
+    }
+
+    /// A commit that nothing can secure would hold up the readers of its mailbox too. So where
+    /// a note is needed, the coordinator must just have taken a write.
+    fn may_commit_on_two_disks(&self, cx: &Context) -> bool {
+        self.may_go_without_note(cx)
+            || cx.coordinator.is_writable(cx.now)
+            || self.third.notes.has_just_worked(cx.now)
+    }
+
+    fn may_go_without_note(&self, cx: &Context) -> bool {
+        let is_sabotaged = Sabotage::TwoDisksWillDo.is_on() || Sabotage::NoThirdParty.is_on();
+        cx.has_only_three_nodes() || is_sabotaged
+    }
+
+    fn secure_commits(&mut self, cx: &mut Context, paired: Position, disks: &[Disk]) {
+        let named = || disks.iter().filter(|it| it.is_named);
+        let on_named = named().map(|it| it.holds).max().unwrap_or_default();
+        let (on_named, files) = (on_named.min(paired), self.survey_files(cx, paired, disks));
+        let (acker, is_needed) = (self.acker_with_all_commits(cx), self.needs_three_disks(cx));
+        let third = &mut self.third;
+        third.secured = third.secured.max(on_named.min(files.hold));
+        third.lacks_named_disk = named().all(|it| it.is_overdue);
+        let lacks_file = third.secured < on_named && files.are_overdue;
         // A position that went ahead of the commit could be beyond both logs after an honest power cut.
-        let wanted = self.third.wanted.min(cx.store.committed());
-        (self.third.has_no_party, self.third.has_no_file) = (false, false);
-        let do_replies_wait = wanted > self.third.secured && self.needs_three_disks(cx);
-        if (do_replies_wait && has_no_disk) || lacks_file || self.third.owes_note() {
-            let acker = self.acker_with_all_commits(cx);
-            let alarm = self.third.notes.advance(cx, acker);
-            self.third.set_alarm(alarm);
-        } else if !do_replies_wait {
-            self.third.notes.forget_failures();
+        let wanted = third.wanted.min(cx.store.committed());
+        let do_changes_wait = is_needed
+            && (wanted > third.secured || (third.is_on_two_disks && third.is_commit_owed));
+        if (do_changes_wait && third.lacks_named_disk) || lacks_file || third.owes_note() {
+            let alarm = third.notes.advance(cx, acker);
+            third.set_alarm(alarm);
+        } else if !do_changes_wait {
+            third.notes.forget_failures();
         }
-        if !do_replies_wait {
-            return;
+        let lacks_note = do_changes_wait && third.notes.has_failed();
+        third.has_no_file = lacks_note && files.have_failed;
+        let has_no_party =
+            lacks_note && named().all(|it| it.has_failed) && !self.may_keep_position(cx);
+        self.third.has_no_party = has_no_party && !self.may_go_without_note(cx);
+        if has_no_party && self.may_go_without_note(cx) {
+            self.third.excused = self.third.excused.max(wanted.min(files.hold));
         }
-        let may_go_on_alone = cx.has_only_three_nodes() || Sabotage::TwoDisksWillDo.is_on();
-        let have_all_failed =
-            self.third.notes.has_failed() && disks.iter().all(|it| it.has_failed) && !may_overflow;
-        self.third.has_no_party = have_all_failed && !may_go_on_alone;
-        self.third.has_no_file = self.third.notes.has_failed() && files.have_failed;
-        if have_all_failed && may_go_on_alone {
-            // A passive that cannot be listed without the coordinator is still better than none.
-            let working = self.copy_feeds().filter(|(_, feed)| feed.keeps_up(cx));
-            let on_working = working.filter_map(|(_, feed)| feed.durable()).min();
-            let excused = on_working.map_or(wanted, |it| it.min(wanted));
-            self.third.excused = self.third.excused.max(excused.min(files.hold));
+    }
+
+    /// For the operator. Without an acker the database waits, and runs on no disks at all.
+    pub fn two_disks(&self, cx: &Context) -> Option<TwoDisks> {
+        let is_running = self.is_published() && self.waiting(cx).is_none();
+        (self.third.is_on_two_disks && is_running).then(|| TwoDisks {
+            without_room: self.nodes_without_room(cx).collect(),
+        })
+    }
+
+    /// A copy's own disk is not among them: no database stops for one disk that is full.
+    fn nodes_without_room(&self, cx: &Context) -> impl Iterator<Item = NodeId> {
+        let refusing = self.third.failures.refusing();
+        refusing.filter(|it| cx.up.contains(it) && !self.assignment.copies.contains(it))
+    }
+
+    /// Set while new mail is put off for want of room on a third disk. It is how far mail has had one.
+    pub fn limit_for_mail(&self, cx: &Context) -> Option<Position> {
+        let is_put_off = self.third.is_on_two_disks && self.nodes_without_room(cx).next().is_some();
+        is_put_off.then(|| (self.third.gap.start()).unwrap_or(cx.store.committed()))
+    }
+
+    pub(super) fn note_disk_of_follower(&mut self, cx: &Context, node: NodeId, its: &Standing) {
+        if its.disk_lags {
+            (self.third.failures).note_hung_copy(node, cx.store.end().position);
         }
+    }
+
+    /// Its link has changed, so its process and its disk may have too.
+    pub(super) fn forget_failure_of(&mut self, node: NodeId) {
+        self.third.failures.forget(node);
+        self.third.gap.forget_batch_of(node);
     }
 
     /// Call it before anything is judged late, and after each release.
@@ -230,99 +295,21 @@ impl Active {
         (self.third.pace).observe(self.dispatch.released(), on_acker, cx.now);
     }
 
-    /// The second acker and the stand-ins, as far as they are in reach and may count.
-    fn survey_disks(&mut self, cx: &Context, paired: Position) -> Vec<Disk> {
-        let (mut disks, now) = (Vec::new(), cx.now);
-        match self.on_both_ackers(cx) {
-            Some((node, holds)) => {
-                self.third.passed_over.remove(&node);
-                let lateness = &mut self.third.second_acker;
-                lateness.observe(holds, paired, now, &self.third.pace);
-                let (is_overdue, alarm) = lateness.judge(COPY_OVERDUE_AFTER, now);
-                self.third.set_alarm(alarm);
-                disks.push(Disk {
-                    holds,
-                    is_apart: false,
-                    is_overdue,
-                    has_failed: !self.feeds[&node].keeps_up(cx),
-                });
-            }
-            None => self.third.second_acker = Lateness::default(),
-        }
-        let usable = self.usable_stand_ins(cx);
-        self.third.feeds.retain(|node, _| usable.contains(node));
-        let in_ackers_place = self.stand_in_for_acker(cx);
-        for node in usable {
-            let feed = self.third.feeds.entry(node).or_default();
-            feed.observe(paired, self.third.secured, now, &self.third.pace);
-            let (is_overdue, alarm) = match self.assignment.copies.contains(&node) {
-                true => feed.lateness.judge(COPY_OVERDUE_AFTER, now),
-                false => feed.lateness.judge(STAND_IN_OVERDUE_AFTER, now),
-            };
-            disks.extend((in_ackers_place != Some(node)).then_some(Disk {
-                holds: feed.holds(),
-                is_apart: true,
-                is_overdue: is_overdue || feed.is_refusing,
-                has_failed: feed.is_refusing || feed.is_silent(now),
-            }));
-            if feed.is_silent(now) {
-                self.third.passed_over.entry(node).or_insert(now);
-            }
-            self.third.set_alarm(alarm);
-        }
-        disks
-    }
-
-    /// A node counts only after the record names it, and stops before a swap takes it off.
-    /// One whose copy counts has no further disk to offer.
-    fn usable_stand_ins(&self, cx: &Context) -> Vec<NodeId> {
-        let stays = |node: &NodeId| {
-            (cx.coordinator.proposal())
-                .is_none_or(|next| next.nodes_that_may_stand_in().any(|it| it == *node))
-        };
-        let has_copy_that_counts =
-            |node: &NodeId| (self.ackers.counted(&self.feeds, cx)).any(|(acker, _)| acker == *node);
-        // An acker that follows is about to count.
-        let is_joining = |node: &NodeId| {
-            (self.feeds.get(node))
-                .is_some_and(|it| it.ack.is_some() && it.is_listed_in(&self.assignment))
-        };
-        let mut nodes = Vec::from_iter(self.assignment.nodes_that_may_stand_in().filter(|node| {
-            self.is_published()
-                && cx.up.contains(node)
-                && stays(node)
-                && !has_copy_that_counts(node)
-                && !is_joining(node)
-        }));
-        // Where any will do, one in this site spares the link between the sites.
-        let needs_one_elsewhere = self.needs_stand_in_elsewhere(cx);
-        nodes.sort_by_key(|&node| {
-            let has_copy = self.assignment.copies.contains(&node);
-            let is_elsewhere = cx.is_second_site(node);
-            (
-                needs_one_elsewhere && !is_elsewhere,
-                self.should_spare(cx, node),
-                has_copy,
-                cx.is_far(node),
-                cx.suspects(node),
-                is_elsewhere,
-            )
-        });
-        nodes
-    }
-
     /// Sends the log that has been released to each stand-in whose turn it is.
     pub(super) fn ship_to_stand_ins(&mut self, cx: &mut Context) {
         self.time_first_acker(cx);
         self.probe_guarantors(cx);
+        self.fill_gap(cx);
         let are_own_files_late = self.ship_to_own_files(cx);
         let is_second_in_time = self.on_both_ackers(cx).is_some_and(|(it, _)| {
-            !cx.suspects(it) && !cx.is_far(it) && !self.third.second_acker.is_late(cx.now)
+            !cx.suspects(it) && !cx.is_far(it) && !self.third.second_passive.is_late(cx.now)
         });
         if are_own_files_late || !is_second_in_time || self.needs_guarantor_stand_in(cx) {
             self.ship_to_named_stand_ins(cx);
         }
-        self.ship_to_overflow(cx);
+        if self.third.lacks_named_disk {
+            self.ship_to_unnamed_node(cx);
+        }
         self.ship_to_ackers_files(cx);
     }
 
@@ -330,13 +317,11 @@ impl Active {
         let (secured, released) = (self.third.secured, self.dispatch.released());
         let (active, paired) = ((self.epoch(), cx.instance), self.progress(cx).paired());
         for node in self.usable_stand_ins(cx) {
-            // It may fill up before it has asked.
-            let may_give_way = cx.store.pending().is_empty() && self.may_drop_log(cx, node);
             let feed = self.third.feeds.entry(node).or_default();
-            feed.ship(cx, node, active, secured..released, may_give_way);
+            feed.ship(cx, node, active, secured..released, false);
             feed.observe(paired, secured, cx.now, &self.third.pace);
-            let is_late = feed.is_refusing || feed.lateness.is_late(cx.now);
-            let (_, alarm) = feed.lateness.judge(COPY_OVERDUE_AFTER, cx.now);
+            let is_late = feed.lateness.is_late(cx.now) || self.third.failures.has_failed(cx, node);
+            let (_, alarm) = feed.lateness.judge(OVERDUE_AFTER, cx.now);
             self.third.set_alarm(alarm);
             let is_enough = !self.needs_guarantor_stand_in(cx)
                 || (cx.is_second_site(node) && !self.assignment.serves_alone());
@@ -364,8 +349,17 @@ impl Active {
                 if node == cx.me && range.is_none() {
                     self.third.own_files_refused = cx.store.end().position;
                 }
+                if node != cx.me {
+                    self.third.failures.note_answer(node, range.is_some());
+                }
+                if node != cx.me
+                    && !self.follows_as_acker(node)
+                    && self.stand_in_for_acker(cx) != Some(node)
+                {
+                    self.third.gap.saved(node, range.clone(), cx.now);
+                }
                 let files = self.third.node_files.get_mut(&node).map(|it| &mut it.feed);
-                let unnamed = (self.third.overflow.feed.as_mut()).filter(|it| it.0 == node);
+                let unnamed = (self.third.unnamed.feed.as_mut()).filter(|it| it.0 == node);
                 let feeds = [
                     files,
                     self.third.feeds.get_mut(&node),
@@ -377,7 +371,7 @@ impl Active {
             }
             Answer::SavedCommit { active, commit } if active == (self.epoch(), cx.instance) => {
                 if self.third.feeds.contains_key(&node) {
-                    let saved = &mut self.third.overflow.saved_commit;
+                    let saved = &mut self.third.unnamed.saved_commit;
                     *saved = commit.unwrap_or_default().max(*saved);
                 }
                 if let Some(files) = self.third.node_files.get_mut(&node) {
@@ -417,11 +411,13 @@ impl Active {
         let secured = self.third.secured;
         !self.needs_three_disks(cx)
             || (self.third.wanted <= secured
+                && !self.third.is_commit_owed
+                && self.node_to_fill_gap(cx).is_none()
                 && (secured == cx.store.end().position
                     || (self.third.feeds.is_empty() && self.on_both_ackers(cx).is_none())))
     }
 
-    /// Set while replies wait, and neither a third disk nor the coordinator answers.
+    /// Set while changes wait, and neither a third disk nor the coordinator answers.
     pub fn waiting_for_third_disk(&self, cx: &Context) -> Option<Waiting> {
         if self.third.has_no_file {
             return Some(Waiting {
@@ -429,13 +425,9 @@ impl Active {
                 nodes: self.assignment.copies.to_vec(),
             });
         }
-        let is_stuck = self.secured(cx) < self.third.wanted.min(cx.store.committed())
-            && self.third.notes.has_failed()
-            && (self.third.has_no_party || self.third.overflow.feed.is_none())
-            && !cx.has_only_three_nodes();
         let acker = self.acker_with_all_commits(cx);
         let named = self.assignment.nodes_that_may_stand_in();
-        is_stuck.then(|| Waiting {
+        self.third.has_no_party.then(|| Waiting {
             reason: WaitReason::NoThirdDisk,
             nodes: named.filter(|&node| Some(node) != acker).collect(),
         })

@@ -70,7 +70,7 @@ impl Active {
         };
     }
 
-    /// Before that stand-in has to drop log, since a node that failed a while ago may have room.
+    /// Before that stand-in has to refuse log, since a node that failed a while ago may have room.
     pub(super) fn try_failed_nodes_again(&mut self, cx: &Context, node: NodeId) {
         if node == cx.me || !self.third.full.contains(&node) || self.has_room_beside(cx, node) {
             return;
@@ -85,11 +85,6 @@ impl Active {
     /// Whether another node that is named, or could be, can take the log once that stand-in is full.
     pub(super) fn has_room_beside(&self, cx: &Context, node: NodeId) -> bool {
         self.nodes_with_room(cx).any(|it| it != node)
-    }
-
-    pub(super) fn unnamed_node_with_room(&self, cx: &Context) -> Option<NodeId> {
-        let unnamed = (self.nodes_with_room(cx)).filter(|it| !self.third.feeds.contains_key(it));
-        unnamed.min_by_key(|&it| spread(cx.store.config().database.0, it))
     }
 
     fn nodes_with_room(&self, cx: &Context) -> impl Iterator<Item = NodeId> {
@@ -125,6 +120,7 @@ impl Active {
         let is_settling_in = cx.since(self.began) < SETTLING_IN;
         // Until then, a stand-in may hold log that is on only two copies, or that a repair needs.
         let has_all_copies = self.on_three_sound_copies(cx).is_some();
+        let lacks_acker = next.ackers.len() < 2 && !is_settling_in;
         // An activation would wait for that disk, where it now waits for no dropped acker.
         let is_copy_with_bad_disk = |node| {
             let ack = self.feeds.get(&node).and_then(|feed| feed.ack);
@@ -138,7 +134,7 @@ impl Active {
                 && !next.ackers.contains(&it.id)
                 && (cx.up.contains(&it.id)
                     || (is_settling_in && is_named(it.id) && !it.is_site_gone))
-                && (!it.is_draining || (is_named(it.id) && !has_all_copies))
+                && (!it.is_draining || lacks_acker || (is_named(it.id) && !has_all_copies))
         })
     }
 
@@ -146,6 +142,10 @@ impl Active {
         let is_named = |node| next.stand_ins.iter().flatten().any(|&it| it == node);
         let database = cx.store.config().database.0;
         let needs_second_site = self.needs_second_site(cx);
+        let is_last_resort = |it: &NodeInfo| it.is_draining && !is_named(it.id);
+        let is_fit = |it: &&NodeInfo| {
+            !self.third.passed_over.contains_key(&it.id) && !self.third.full.contains(&it.id)
+        };
         let mut chosen = Vec::<&NodeInfo>::new();
         while chosen.len() < STAND_INS {
             let rank = |it: &&NodeInfo| {
@@ -153,6 +153,7 @@ impl Active {
                     chosen.is_empty() && needs_second_site && !cx.is_second_site(it.id),
                     self.third.passed_over.contains_key(&it.id),
                     self.should_spare(cx, it.id),
+                    is_last_resort(it),
                     next.copies.contains(&it.id),
                     // Whichever site is lost, one of them is left.
                     (chosen.iter()).any(|other| other.site.is_some() && other.site == it.site),
@@ -164,6 +165,7 @@ impl Active {
             };
             let others = self.possible_stand_ins(cx, next);
             match others.filter(|it| !chosen.contains(it)).min_by_key(rank) {
+                Some(best) if is_last_resort(best) && chosen.iter().any(is_fit) => break,
                 Some(best) => chosen.push(best),
                 None => break,
             }
@@ -175,7 +177,7 @@ impl Active {
 }
 
 /// Orders the nodes differently for each database, so that they share the work.
-fn spread(database: u32, node: NodeId) -> u64 {
+pub(super) fn spread(database: u32, node: NodeId) -> u64 {
     const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
     let mixed = (u64::from(database) << 32 | u64::from(node.0)).wrapping_mul(ODD);
     (mixed ^ mixed >> 32).wrapping_mul(ODD)

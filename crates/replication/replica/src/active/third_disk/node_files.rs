@@ -18,7 +18,7 @@ use std::time::Duration;
 use candor_store::Position;
 use candor_store::sabotage::Sabotage;
 
-use super::{Disk, STAND_IN_OVERDUE_AFTER, StandInFeed};
+use super::{Disk, OVERDUE_AFTER, StandInFeed};
 use crate::NodeId;
 use crate::active::Active;
 use crate::context::Context;
@@ -84,7 +84,7 @@ impl Active {
                 .own_files
                 .observe(holds, on_acker, cx.now, &third.pace);
             let is_unfit = third.own_files.is_late(cx.now)
-                || feed.is_overdue(STAND_IN_OVERDUE_AFTER, cx.now)
+                || feed.is_overdue(OVERDUE_AFTER, cx.now)
                 || third.full.contains(&cx.me);
             saved = Some(holds).filter(|_| !is_unfit);
             third.set_alarm(third.own_files.judge(Duration::ZERO, cx.now).1);
@@ -107,7 +107,7 @@ impl Active {
                 have_failed: false,
             };
         }
-        let stand_ins = || disks.iter().filter(|it| it.is_apart);
+        let stand_ins = || disks.iter().filter(|it| it.is_apart && it.is_named);
         let mut all = FilesApart {
             hold: (stand_ins().map(|it| it.holds)).fold(self.third.secured, Position::max),
             are_overdue: stand_ins().all(|it| it.is_overdue),
@@ -117,7 +117,7 @@ impl Active {
             let files = self.third.node_files.entry(node).or_default();
             let feed = &mut files.feed;
             feed.observe(paired, self.third.secured, cx.now, &self.third.pace);
-            let (is_overdue, alarm) = feed.lateness.judge(STAND_IN_OVERDUE_AFTER, cx.now);
+            let (is_overdue, alarm) = feed.lateness.judge(OVERDUE_AFTER, cx.now);
             let has_failed =
                 (feed.is_refusing && files.has_commit_failed) || feed.is_silent(cx.now);
             all.hold = all.hold.max(feed.holds());
@@ -131,7 +131,7 @@ impl Active {
     /// Whether they may lack log from after the checkpoint. Another node then has it in their place.
     pub(super) fn may_own_files_lack_log(&self, cx: &Context) -> bool {
         let own = self.third.node_files.get(&cx.me);
-        own.is_some_and(|it| it.feed.is_overdue(STAND_IN_OVERDUE_AFTER, cx.now))
+        own.is_some_and(|it| it.feed.is_overdue(OVERDUE_AFTER, cx.now))
             || self.third.own_files_refused > cx.store.checkpoint().position
     }
 
@@ -146,7 +146,7 @@ impl Active {
 
     /// Call it once the active's own files and the stand-ins have been sent their log.
     pub(super) fn ship_to_ackers_files(&mut self, cx: &mut Context) {
-        let is_overdue = |it: &StandInFeed| it.is_overdue(STAND_IN_OVERDUE_AFTER, cx.now);
+        let is_overdue = |it: &StandInFeed| it.is_overdue(OVERDUE_AFTER, cx.now);
         let own = self.third.node_files.get(&cx.me);
         if !(own.is_some_and(|it| is_overdue(&it.feed))
             && self.third.feeds.values().all(is_overdue))
@@ -154,7 +154,7 @@ impl Active {
             return;
         }
         for node in self.nodes_with_files(cx).skip(1) {
-            if !(self.ship_to_files_of(cx, node)).is_overdue(STAND_IN_OVERDUE_AFTER, cx.now) {
+            if !(self.ship_to_files_of(cx, node)).is_overdue(OVERDUE_AFTER, cx.now) {
                 break;
             }
         }
@@ -182,7 +182,7 @@ impl Active {
             files.asked_commit = commit;
             cx.ask_stand_in(node, Request::SaveCommit { active, commit });
         }
-        let (_, alarm) = files.feed.lateness.judge(STAND_IN_OVERDUE_AFTER, cx.now);
+        let (_, alarm) = files.feed.lateness.judge(OVERDUE_AFTER, cx.now);
         self.third.set_alarm(alarm);
         &self.third.node_files[&node].feed
     }

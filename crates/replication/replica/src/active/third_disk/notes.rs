@@ -1,4 +1,4 @@
-//! Has the coordinator note the commit position, while no third disk is in reach, or a change asks for that.
+//! Has the coordinator note the commit position, while no disk that the record names takes the log, or a change asks for that.
 //!
 //! Only the active's node may be cut off from the coordinator. So if that node's note fails, or takes
 //! long, the acker's node is asked to write one.
@@ -11,6 +11,7 @@ use crate::{Action, NodeId, NotedCommit};
 
 const ASK_ACKER_AFTER: Duration = Duration::from_millis(500);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
+const JUST_WORKED_FOR: Duration = Duration::from_secs(1);
 
 /// One node that writes notes.
 #[derive(Default)]
@@ -36,6 +37,7 @@ pub(super) struct Notes {
     writers: BTreeMap<NodeId, Writer>,
     /// This node and the acker's, when a note was last wanted.
     in_use: [Option<NodeId>; 2],
+    saved_at: Option<Duration>,
 }
 
 impl Notes {
@@ -67,8 +69,17 @@ impl Notes {
         let is_awaited = writer.asked.take_if(|it| it.0 == commit).is_some();
         if is_awaited {
             writer.failed_at = (!is_saved).then_some(now);
+            self.saved_at = is_saved.then_some(now).or(self.saved_at);
         }
         is_awaited && is_saved
+    }
+
+    pub fn forget_success(&mut self) {
+        self.saved_at = None;
+    }
+
+    pub fn has_just_worked(&self, now: Duration) -> bool {
+        !self.has_failed() && self.saved_at.is_some_and(|at| now < at + JUST_WORKED_FOR)
     }
 
     /// Whether the last note of each writer has failed.

@@ -16,11 +16,6 @@ impl Active {
         is_whole.then(|| on_both.min(cx.sound_through).min(cx.store.committed()))
     }
 
-    /// A full stand-in's log gives way only to keep mail flowing, and only if two copies have it.
-    pub(super) fn may_drop_log(&self, cx: &Context, node: NodeId) -> bool {
-        !self.has_room_beside(cx, node) && !self.assignment.serves_alone()
-    }
-
     pub(super) fn answer_holder(
         &mut self,
         cx: &mut Context,
@@ -41,13 +36,10 @@ impl Active {
         if is_full && node == cx.me && cx.store.relies_on_other_file() {
             cx.store.request_checkpoint();
         }
-        // This node's files are no third disk. Any other's give way only if no further node has room.
-        let may_give_way = || match node == cx.me {
-            true => is_full && !cx.store.relies_on_other_file(),
-            false => self.may_drop_log(cx, node),
-        };
+        // Only this node's files give way, since they are no third disk.
+        let may_give_way = node == cx.me && is_full && !cx.store.relies_on_other_file();
         let need = match needless {
-            _ if !cx.holders.is_repairing && may_give_way() => Need::Precaution,
+            _ if !cx.holders.is_repairing && may_give_way => Need::Precaution,
             Some(_) => Need::Passing,
             None => Need::Lasting,
         };

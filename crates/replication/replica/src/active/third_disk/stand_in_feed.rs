@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use candor_store::{Epoch, Position};
 
+use super::failures::FAILS_AFTER;
 use super::lateness::{Lateness, Pace};
 use crate::active::WINDOW_BYTES;
 use crate::context::{BATCH_BYTES, Context};
@@ -13,7 +14,6 @@ use crate::{InstanceId, NodeId};
 
 /// Without an answer for this long, a message may have been lost.
 const SEND_AGAIN_AFTER: Duration = Duration::from_millis(250);
-const SILENT_AFTER: Duration = Duration::from_secs(2);
 /// While mail is rare, no single debt lasts that long. So this many in a row count the same.
 const SILENT_AFTER_MISSES: u32 = 8;
 
@@ -63,8 +63,12 @@ impl StandInFeed {
         self.is_refusing || self.misses > 0 || self.lateness.has_owed_for(limit, now)
     }
 
+    pub fn owes_answer(&self) -> bool {
+        self.saved < self.sent
+    }
+
     pub fn is_silent(&self, now: Duration) -> bool {
-        self.lateness.has_owed_for(SILENT_AFTER, now) || self.misses >= SILENT_AFTER_MISSES
+        self.lateness.has_owed_for(FAILS_AFTER, now) || self.misses >= SILENT_AFTER_MISSES
     }
 
     pub fn saved(&mut self, range: Option<Range<Position>>, secured: Position, now: Duration) {
@@ -126,8 +130,8 @@ impl StandInFeed {
         is_repeat
     }
 
-    /// Leaves out log that was committed without a third disk, and has left memory since. A new record
-    /// carries that commit position. Once the stand-in has it, it is as good as a note in the coordinator.
+    /// Leaves out log that was committed without a third disk, and has left memory since: `gap` sends it.
+    /// A new record carries that commit position. Once the stand-in has it, it is as good as a note in the coordinator.
     fn skip_to_commit(&mut self, cx: &mut Context) -> bool {
         let has_record = cx.store.mark(cx.store.end().mark, cx.nonce).is_ok();
         if has_record {

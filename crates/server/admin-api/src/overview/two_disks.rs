@@ -1,0 +1,55 @@
+//! The databases that have no third disk for their mail.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use candor_disk::DatabaseId;
+use candor_replica::NodeId;
+
+use super::Severity::{Attention, Critical};
+use super::{Problem, ProblemKind};
+use crate::events::troubles::NodeTroubles;
+use crate::status::ClusterStatus;
+use crate::words::{count, name_nodes};
+
+pub(super) fn add_problems(
+    status: &ClusterStatus,
+    troubles: &BTreeMap<NodeId, NodeTroubles>,
+    problems: &mut Vec<Problem>,
+) {
+    let (mut flowing, mut put_off, mut full) = (Vec::new(), Vec::new(), BTreeSet::new());
+    for database in &status.databases {
+        let own = database.active.and_then(|it| troubles.get(&it));
+        match own.and_then(|it| it.on_two_disks.get(&database.id)) {
+            Some(state) if state.without_room.is_empty() => flowing.push(database.id),
+            Some(state) => {
+                put_off.push(database.id);
+                full.extend(&state.without_room);
+            }
+            None => {}
+        }
+    }
+    if !flowing.is_empty() {
+        let text = format!(
+            "New mail of {} is saved on only two disks, since every further one is down, hangs, is full \
+             or is suspected. If both forget it, it is lost. Bring back a third.",
+            name_databases(&flowing)
+        );
+        problems.push(Problem::new(Attention, ProblemKind::TwoDisks, text).of(flowing));
+    }
+    if !put_off.is_empty() {
+        let text = format!(
+            "New mail of {} is put off: a copy is out, and {} cannot save the log in its place. Bring \
+             that copy back, make room there, or raise `kept_log_percent`.",
+            name_databases(&put_off),
+            name_nodes(&Vec::from_iter(full))
+        );
+        problems.push(Problem::new(Critical, ProblemKind::TwoDisks, text).of(put_off));
+    }
+}
+
+fn name_databases(databases: &[DatabaseId]) -> String {
+    match databases {
+        [only] => format!("database {only}"),
+        all => count(all.len() as u64, "database"),
+    }
+}
