@@ -723,3 +723,15 @@ Nobody else has checked this.
 | change | why |
 |---|---|
 | `test_one_whose_files_are_away_is_not_forced_on_by_that_command` shares its steps with a new test, which first waits for a rebuild. Its own steps and assertions are the same | It failed once, when the planner began a rebuild just before the crash. `site gone --wait` then never ended, since it took the rebuild for progress. The command was mended |
+
+## Format level 7
+
+No client is served at level 5 any more, and the older build is now the real 0.5.0. See [format-level-7.md](format-level-7.md).
+
+| test | change |
+|---|---|
+| `test_two_liars_at_level_5`, three tests | Deleted with the state that they tested. `test_two_liars` and `test_stand_ins` have the same faults at the levels that are served. The simulator keeps its scenarios of level 5 |
+| `test_commit_rule_upgrade` | Its three tests of level 5 gave way to four, in which two disks forget mail while copies and stand-in are of different builds. They demand the mail, where two of the old ones demanded a wait |
+| `test_delivery_upgrade` | It no longer expects `enotify` to be refused before the finish, since 0.5.0 has it |
+| `test_older_clusters` | The levels are one higher |
+| `test_features_under_faults.Roll`, `test_growth_under_faults`, `test_restores_under_load.Upgrade` | They are no longer skipped |

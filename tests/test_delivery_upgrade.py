@@ -1,4 +1,4 @@
-"""Scripts go on working while a cluster rolls from the older build, which knows no `Change::Deliver`."""
+"""Scripts go on working while a cluster rolls from the older build, whose deliveries have another form."""
 
 from unittest import mock
 
@@ -49,12 +49,7 @@ class Rolling(Steps, SieveCase):
             self.deliver(node, number)
 
         self.replace(old, CANDOR)
-        session = ManageSieve(new, USER)
-        self.assertNotIn("enotify", session.greeting)
-        self.assertRegex(session.run('PUTSCRIPT "a"', 'require "enotify";'), "^NO.*upgrade finish")
         self.finish()
-        wait_until(lambda: "enotify" in session.ok("CAPABILITY"), "the extension to be offered")
-        session.ok('PUTSCRIPT "a"', 'require "enotify";')
         self.deliver(new, 3)
         self.assertEqual(filed(new.imap(USER)), [(folder, it, "") for folder in ("INBOX", "Work") for it in "0123"])
 

@@ -3,7 +3,6 @@
 import contextlib
 import http.client
 import json
-import os
 import re
 
 from harness import mail
@@ -14,7 +13,7 @@ from harness.cluster import CANDOR, PASSWORD, candor
 from harness.events import history, restart
 from harness.system import wait_until
 from test_console import Watching
-from test_upgrades import Steps
+from test_upgrades import IS_OLDER_A_RELEASE, Steps
 
 OWN = "own.test"
 ANN, MASTER = f"ann@{OWN}", f"master@{OWN}"
@@ -255,7 +254,7 @@ class AmidAnUpgrade(Steps, DomainCase):
         request = {"name": "early", "role": "admin", "domain": OWN}
         codes = [it.http("POST", "/v1/tokens", f"Bearer {it.token}", request)[0] for it in (self.node, old[0])]
         # The last release does not know the field. Its stand-in has this source, and refuses for the level.
-        expected = [409, 400 if os.environ.get("CANDOR_PREVIOUS") else 409]
+        expected = [409, 400 if IS_OLDER_A_RELEASE else 409]
         self.assertEqual((codes, self.node.admin("GET", "/v1/tokens")), (expected, {"tokens": []}))
         self.replace(old, CANDOR)
         self.finish()

@@ -1,13 +1,8 @@
-"""Shared commits, packed tails, returned space, POP3 and events, all at once, amid crashes and pauses.
-
-$CANDOR_PREVIOUS names the last release's binary, for the roll.
-"""
+"""Shared commits, packed tails, returned space, POP3 and events, all at once, amid crashes and pauses."""
 
 import contextlib
-import os
 import re
 import signal
-import unittest
 from collections import Counter
 from pathlib import Path
 
@@ -25,7 +20,7 @@ from harness.skewed import SkewedLoad
 from harness.system import claim_ports, wait_until
 from harness.upsets import Upsets
 from test_returned_space import PAGE_BYTES, page_file
-from test_upgrades import OLDER, Steps, start_as
+from test_upgrades import OLDER, Steps, needs_older_release, start_as
 
 # The start of a body that is too long for the index.
 LONG_BODY = re.compile(rb"Subject: (mail-\d+)\r\n(?:.*\r\n){6}(?:.{76}\r\n){26}")
@@ -179,7 +174,7 @@ class OnALyingDisk(Features, FaultCase):
         self.check_events([it for node in self.cluster.nodes for it in events.logged_events(node)])
 
 
-@unittest.skipUnless(os.environ.get("CANDOR_PREVIOUS"), "needs $CANDOR_PREVIOUS")
+@needs_older_release
 class Roll(Features, Steps, FaultCase):
     uses_etcd = True
 

@@ -1,4 +1,4 @@
-"""The commit rule and the twin change with `upgrade finish`, while clients are at work and nodes fail."""
+"""`upgrade finish` runs while clients are at work and nodes fail."""
 
 from harness.case import FaultCase
 from harness.cluster import CANDOR, Node

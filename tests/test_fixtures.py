@@ -184,11 +184,11 @@ class NamedAtLevel5(NamedAtLevel4):
 
 
 class SettledAtLevel6(Settled):
-    fixture = "0.5.0-settled"
+    fixture = "7e042158-settled"
 
 
 class NamedAtLevel6(NamedAtLevel4):
-    fixture = "0.5.0-named"
+    fixture = "7e042158-named"
 
 
 def archived_objects():
@@ -242,7 +242,7 @@ class InterruptedAtLevel5(Interrupted):
 
 
 class InterruptedAtLevel6(Interrupted):
-    fixture = "0.5.0-interrupted"
+    fixture = "7e042158-interrupted"
 
 
 class Hosted(FixtureCase):

@@ -1,13 +1,11 @@
 """An upgrade's finish and a growth, beside checked load and pipelines, amid crashes and pauses.
 
-Two of the five nodes have no copy of a given database. $CANDOR_PREVIOUS names the last release's binary.
+Two of the five nodes have no copy of a given database.
 """
 
 import contextlib
-import os
 import subprocess
 import time
-import unittest
 
 from harness import mail
 from harness.case import FaultCase
@@ -18,13 +16,13 @@ from harness.syncing.crowd import Crowd
 from harness.system import wait_until
 from harness.upsets import Upsets
 from test_pipelines import answers
-from test_upgrades import Steps, by_older_build
+from test_upgrades import Steps, by_older_build, needs_older_release
 
 USERS = 24
 PIPELINED_UIDS = range(1, 9)
 
 
-@unittest.skipUnless(os.environ.get("CANDOR_PREVIOUS"), "needs $CANDOR_PREVIOUS")
+@needs_older_release
 class Growth(Upsets, Steps, FaultCase):
     uses_etcd = True
 

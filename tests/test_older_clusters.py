@@ -1,4 +1,4 @@
-"""A cluster that an earlier release left below format level 5 is raised before it serves any mail."""
+"""A cluster that an earlier release left below format level 6 is raised before it serves any mail."""
 
 import json
 
@@ -16,7 +16,7 @@ USER = "source@example.test"
 
 
 class FromLevel4(Steps, FixtureCase):
-    old_level, new_level = 5, 6
+    old_level, new_level = 6, 7
 
     def setUp(self):
         super().setUp()
@@ -39,7 +39,7 @@ class FromLevel4(Steps, FixtureCase):
 
         late.start()
         self.await_readiness()
-        self.assertEqual((self.upgrade()["level"], self.upgrade()["databases_behind"]), (5, []))
+        self.assertEqual((self.upgrade()["level"], self.upgrade()["databases_behind"]), (6, []))
         self.replace([node], OLDER)
         self.assert_as_seen()
         self.replace([node], CANDOR)

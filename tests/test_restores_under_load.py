@@ -1,14 +1,9 @@
-"""Restores are held to the history of a load that ran amid faults, or across an upgrade.
-
-$CANDOR_PREVIOUS names the binary of the last release, for the upgrade.
-"""
+"""Restores are held to the history of a load that ran amid faults, or across an upgrade."""
 
 import contextlib
 import datetime
 import os
 import time
-import unittest
-from unittest import mock
 
 from harness import checker, cluster
 from harness.archive import ArchiveCase
@@ -18,8 +13,8 @@ from harness.history import Listing, Read
 from harness.load import FOLDERS, Load
 from harness.system import in_parallel
 from harness.upsets import Upsets
+from test_upgrades import OLDER, by_older_build, needs_older_release
 
-PREVIOUS = os.environ.get("CANDOR_PREVIOUS")
 # What `--at` may leave out.
 SLACK_SECONDS = 1
 
@@ -91,10 +86,10 @@ class AmidFaults(Restores):
         self.check_restores(moments)
 
 
-@unittest.skipUnless(PREVIOUS, "$CANDOR_PREVIOUS names no binary")
+@needs_older_release
 class Upgrade(Restores):
     def prepare(self):
-        with mock.patch.object(cluster, "CANDOR", PREVIOUS):
+        with by_older_build():
             self.start(nodes=4, cache_mib=8).wait_healthy()
         self.flush()
         return Load(self.cluster)
@@ -105,7 +100,7 @@ class Upgrade(Restores):
         moments = [now()]
         self.run_load(2)
         for node in self.cluster.nodes:
-            self.assertTrue(os.path.samefile(node.entry["command"][0], PREVIOUS))
+            self.assertTrue(os.path.samefile(node.entry["command"][0], OLDER))
             node.entry["command"][0] = cluster.CANDOR
         self.crash_all(self.active_of(0))
         self.recover()

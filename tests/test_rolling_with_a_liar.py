@@ -1,7 +1,4 @@
-"""A cluster rolls from the older build to this one under load, while one of its disks lies.
-
-$CANDOR_PREVIOUS names a real earlier release to take the place of the stand-in that test_upgrades describes.
-"""
+"""A cluster rolls from the older build to this one under load, while one of its disks lies."""
 
 import signal
 

@@ -2,7 +2,6 @@
 
 import imaplib
 import json
-import os
 import socket
 from pathlib import Path
 
@@ -17,7 +16,7 @@ from harness.system import connect, wait_until
 from test_outbox_exits import redirect_to_a_busy_relay
 from test_put_back import SetAsideCase
 from test_sieve import NOTICE, USER, SieveCase, filed, numbered
-from test_upgrades import Steps
+from test_upgrades import IS_OLDER_A_RELEASE, Steps
 
 OTHER, RENAMED = address(1), "renamed@example.test"
 THIEF, JOURNAL = "thief@far.test", "journal@provider.test"
@@ -226,7 +225,7 @@ class AmidAnUpgrade(Steps, StolenCase):
         code, body = self.node.http("POST", f"/v1/users/{USER}/kick", f"Bearer {self.node.token}")
         self.assertIn(ENDED, sessions[0].line())
         # The stand-in for the last release has this source, so it knows the order.
-        if os.environ.get("CANDOR_PREVIOUS"):
+        if IS_OLDER_A_RELEASE:
             self.assertRegex(f"{code} {body}", "503 .*node 2, node 3 did not answer.*may go on")
             sessions[1].ok("SELECT INBOX")
         else:

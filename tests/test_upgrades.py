@@ -1,7 +1,7 @@
 """Builds of neighbouring format levels run together, and nodes stop in good order.
 
-The older build is that of scripts/build-previous-level. $CANDOR_PREVIOUS names another, such as an
-earlier commit's. On a quiet machine, $CANDOR_LONGEST_WAIT holds the rolling upgrade to so many seconds.
+The older build is that of scripts/build-previous-release. $CANDOR_PREVIOUS names another binary of that release.
+On a quiet machine, $CANDOR_LONGEST_WAIT holds the rolling upgrade to so many seconds.
 """
 
 import math
@@ -9,6 +9,7 @@ import os
 import signal
 import subprocess
 import time
+import unittest
 from pathlib import Path
 from unittest import mock
 
@@ -20,8 +21,11 @@ from harness.load import Load
 from harness.sieve import ManageSieve
 from harness.system import wait_until
 
-BUILT = Path(__file__).parents[1] / "target/previous-level/release/candor"
-OLDER = os.path.abspath(os.environ.get("CANDOR_PREVIOUS") or BUILT)
+BUILT = Path(__file__).parents[1] / "target/previous"
+OLDER = os.path.abspath(os.environ.get("CANDOR_PREVIOUS") or BUILT / "release/candor")
+# If not, it is this source, held to the previous format level.
+IS_OLDER_A_RELEASE = bool(os.environ.get("CANDOR_PREVIOUS")) or (BUILT / "commit").exists()
+needs_older_release = unittest.skipUnless(IS_OLDER_A_RELEASE, "this checkout lacks the previous release's commit")
 
 
 def by_older_build():

@@ -18,10 +18,10 @@ CORES_PER_TEST_THREAD = 4
 # Every run draws the same cases for the property tests. A plain `cargo test` draws new ones.
 PROPERTY_SEED = os.environ.get("PROPTEST_RNG_SEED", "1")
 SIGNS_OF_SABOTAGED_BUILD = ("SABOTAGED", "target/sabotaged")
-SIGNS_OF_OLDER_BUILD = ("target/previous-level", "from test_upgrades import", "start_older")
+SIGNS_OF_OLDER_BUILD = ("target/previous", "from test_upgrades import", "start_older")
 
 PACKAGES, RELEASE, SABOTAGED = "install-packages", "build-release", "build-sabotaged"
-PREVIOUS_LEVEL = "build-previous-level"
+PREVIOUS_RELEASE = "build-previous-release"
 S3_SERVER, TEST_BINARIES = "install-s3-server", "build-tests"
 CARGO_TEST = "cargo test --locked --workspace"
 CLIPPY = "cargo clippy --locked --workspace --all-targets --features candor-fuzz/libfuzzer -- -D warnings"
@@ -44,7 +44,7 @@ class Plan:
         slow_builds = [
             step(S3_SERVER, "scripts/install-s3-server"),
             step(SABOTAGED, "scripts/build-sabotaged", RELEASE, niceness=BUILD_NICENESS),
-            step(PREVIOUS_LEVEL, "scripts/build-previous-level", RELEASE, niceness=BUILD_NICENESS),
+            step(PREVIOUS_RELEASE, "scripts/build-previous-release", RELEASE, niceness=BUILD_NICENESS),
         ]
         return [
             step(RELEASE, "cargo build --locked --release"),
@@ -80,7 +80,7 @@ class Plan:
         if any(sign in source for sign in SIGNS_OF_SABOTAGED_BUILD):
             needs.append(SABOTAGED)
         if any(sign in source for sign in SIGNS_OF_OLDER_BUILD):
-            needs.append(PREVIOUS_LEVEL)
+            needs.append(PREVIOUS_RELEASE)
         return Job(
             name,
             classes.class_of(name, source, self.recorded.get(name)),

@@ -42,6 +42,6 @@ pub use quarantine::{LostPage, MAX_REPORTED, Owner, QuarantineReport, Quarantine
 pub use retention::undone_holds::UndoneHolds;
 #[cfg(feature = "testing")]
 pub use schema::fuzzing::read_as_every_record;
-pub use schema::level::{LEVEL, LOWEST_SERVED_LEVEL, is_too_old_to_serve};
+pub use schema::level::{LEVEL, LOWEST_SERVED_LEVEL, LOWEST_WRITTEN_LEVEL, is_too_old_to_serve};
 #[cfg(any(test, feature = "testing"))]
 pub use testing::LocalMail;

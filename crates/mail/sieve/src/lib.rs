@@ -16,7 +16,7 @@ mod syntax;
 mod vacation;
 mod variables;
 
-pub use compile::{LATER_EXTENSIONS, extensions};
+pub use compile::extensions;
 pub use message::{Folder, Message, PersonalNames, header_bytes};
 pub use notify::Notification;
 pub use program::{Included, Needs, Script, ScriptName};

@@ -11,8 +11,6 @@ pub struct Script {
     pub(crate) has_variables: bool,
     /// Whether some string may name a part of a match, as `${1}` does.
     pub(crate) uses_captures: bool,
-    /// Whether it requires one of the [`crate::LATER_EXTENSIONS`].
-    pub has_later_extensions: bool,
     /// Those that it may include, each once. A run needs what they need, too.
     pub includes: Vec<ScriptName>,
     pub needs: Needs,

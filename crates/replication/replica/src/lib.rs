@@ -70,6 +70,7 @@ pub use sites::{SITES_LEVEL, SiteId, Sites};
 pub use space::{Fullness, NoRoom, Room, SpaceGauge, SpaceReport};
 pub use stand_in::{FILES as STAND_IN_FILES, LOG_FILES as STAND_IN_LOG_FILES};
 pub use stand_in::{FromStandIn, Handled, NodeInfo, StandIn, StandInFiles, ToStandIn};
+pub use stand_in::{LevelSixAnswer, LevelSixRequest};
 pub use stand_in::{STAND_IN_BASE_BYTES, THREE_DISK_LEVEL, records_of_own_epoch, stand_in_room};
 pub use status::{CopyStatus, KeptLog, KeptLogAlarm, PassiveStatus, RoleName};
 pub use vouch::{Ballot, Stance, Voter};

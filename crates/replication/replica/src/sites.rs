@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{NodeId, NodeInfo};
 
-/// From this format level on, the coordinator may know of sites, and a commit needs two of them.
-pub const SITES_LEVEL: u64 = crate::THREE_DISK_LEVEL;
+/// From this format level on, the coordinator may know of sites.
+pub const SITES_LEVEL: u64 = 7;
 
 /// Nodes in one data centre share one. Each process numbers the sites for itself, so an id is
 /// neither stored nor sent.

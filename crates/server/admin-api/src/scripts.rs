@@ -24,10 +24,6 @@ pub(super) async fn check(
     body: Bytes,
 ) -> Result<Json<ScriptChecked>, ApiError> {
     let CheckScript { source } = parse_body(&body)?;
-    admin.host().node().await_level().await?;
-    let problem = admin
-        .filter
-        .find_problem(source, admin.host().node().level())
-        .await?;
+    let problem = admin.filter.find_problem(source).await?;
     Ok(Json(ScriptChecked { problem }))
 }

@@ -22,7 +22,7 @@ use crate::{Admin, ApiError, Shared};
 
 pub const ROLES: [Role; 3] = [Role::ReadOnly, Role::Helpdesk, Role::Admin];
 /// Only from then on does every node hide other tokens' events from a domain's token.
-pub(crate) const DOMAINS_LEVEL: u64 = 6;
+pub(crate) const DOMAINS_LEVEL: u64 = 7;
 const PREFIX: &str = "candor_";
 const MIN_SECRET_DIGITS: usize = 32;
 const MAX_NAME_BYTES: usize = 64;

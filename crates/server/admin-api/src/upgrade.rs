@@ -20,6 +20,8 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 const HEARING_TIMEOUT: Duration = Duration::from_secs(10);
 const HEARING_POLL_PAUSE: Duration = Duration::from_millis(100);
 const RAISING_RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// From this level on, a cluster marks how high its UIDVALIDITYs have been.
+const VALIDITY_MARKS_LEVEL: u64 = 5;
 
 #[derive(Serialize, Deserialize)]
 pub struct Upgrade {
@@ -124,12 +126,11 @@ async fn raise_cluster(admin: &Admin, status: &ClusterStatus, level: u64) -> Res
     let mut trial = admin.coordinator.orders().await?;
     let before = admin.host().node().level().max(trial.levels.cluster);
     raise(&mut trial)?;
-    if before < LOWEST_SERVED_LEVEL {
+    if before < VALIDITY_MARKS_LEVEL {
         admin.mark_upgrade_from(before).await?;
         admin.start_accounts_above_freed_names().await?;
     }
     if before < candor_mail::SPELLING_NOTES_LEVEL
-        && level >= candor_mail::SPELLING_NOTES_LEVEL
         && let Some(id) = admin.note_all_spellings().await.first()
     {
         let problem =

@@ -18,10 +18,10 @@ pub struct Membership {
     /// Level 5. How often an added node's own config has changed its rack, and the latest.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub later_racks: BTreeMap<NodeId, (u64, Option<String>)>,
-    /// Level 6. The same for its site.
+    /// Level 7. The same for its site.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub later_sites: BTreeMap<NodeId, (u64, String)>,
-    /// Level 6. How often each site was declared gone, or back. So it is odd while the site is gone.
+    /// Level 7. How often each site was declared gone, or back. So it is odd while the site is gone.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub site_changes: BTreeMap<String, u64>,
     /// Of the nodes that were added.
@@ -56,7 +56,7 @@ pub struct Membership {
     /// Level 4. Then a forcing or a restore may have undone a legal hold.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub has_had_holds: bool,
-    /// Level 6. Then a change that adds to a domain must look for that domain's limits.
+    /// Level 7. Then a change that adds to a domain must look for that domain's limits.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub has_had_domain_limits: bool,
     /// Their numbers follow those of the layout.
@@ -134,7 +134,7 @@ pub struct Member {
     pub admin: String,
     /// Without one, the node is a rack of its own.
     pub rack: Option<String>,
-    /// Its data centre. Level 6.
+    /// Its data centre. Level 7.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub site: Option<String>,
 }

@@ -212,6 +212,9 @@ impl LinkHandler for Dispatcher {
                 Ok(Frame::FromStandIn(database, answer)) => {
                     Some((database, Work::Input(Input::StandIn(node, answer))))
                 }
+                Ok(Frame::ToStandInAtLevelSix(..) | Frame::FromStandInAtLevelSix(..)) => {
+                    unreachable!("decoding has translated it")
+                }
                 Ok(Frame::Polls(polls)) => {
                     self.votes.take_polls(node, polls);
                     None

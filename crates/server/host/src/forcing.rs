@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use candor_disk::{DatabaseId, Disk};
-use candor_replica::{Input, Loss, NodeId, THREE_DISK_LEVEL};
+use candor_replica::{Input, Loss, NodeId};
 use candor_store::{Epoch, Lsn, Position, StoreError};
 
 use crate::CopyReport;
@@ -19,6 +19,7 @@ use crate::wire::{Question, Response};
 
 /// Keeping evidence reads a whole page file. This only bounds the wait for a lost response.
 const EVIDENCE_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
+const KEPT_WITH_STAND_INS_LEVEL: u64 = 7;
 const ORDER_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_SETTING_ASIDE_AFTER: Duration = Duration::from_secs(5);
 
@@ -35,7 +36,7 @@ impl Steering {
         node: NodeId,
         database: DatabaseId,
     ) -> Option<Position> {
-        if self.node.level() < THREE_DISK_LEVEL {
+        if self.node.level() < KEPT_WITH_STAND_INS_LEVEL {
             return None;
         }
         let asking = self.peers.ask(node, Question::KeptWithStandIns(database));

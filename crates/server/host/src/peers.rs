@@ -140,6 +140,9 @@ impl Peers {
     pub(crate) fn send(&self, to: NodeId, frame: Frame) -> bool {
         let (links, lane) = (&self.links, frame.lane());
         let is_for_anyone = matches!(frame, Frame::Ask(_, Question::Members | Question::Report));
+        let Some(frame) = links.level_of(to).and_then(|level| frame.for_build(level)) else {
+            return false;
+        };
         match frame.is_harmless() {
             true => links.send_parts(to, lane, frame.encode()),
             false if !is_for_anyone && !self.node.knows_members() => false,

@@ -3,6 +3,8 @@
 //! Mail is most of the bytes, and is not copied into its frame or out of it. A frame with large
 //! *loads* is encoded without them, and followed by their numbers and lengths, then the loads.
 
+mod level_six;
+
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
@@ -51,11 +53,13 @@ pub(crate) enum Frame {
         node: NodeId,
         by: NodeId,
     },
-    /// From level 6 on, as is the next.
+    /// This and the next exist only on a link: see [`level_six`].
+    ToStandInAtLevelSix(DatabaseId, candor_replica::LevelSixRequest),
+    FromStandInAtLevelSix(DatabaseId, candor_replica::LevelSixAnswer),
+    /// From level 7 on, in place of `Votes`.
+    VoteBatch(candor_replica::VoteBatch),
     ToStandIn(DatabaseId, candor_replica::ToStandIn),
     FromStandIn(DatabaseId, candor_replica::FromStandIn),
-    /// From level 6 on, in place of `Votes`.
-    VoteBatch(candor_replica::VoteBatch),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -107,7 +111,7 @@ pub(crate) enum Question {
     Record(DatabaseId),
     /// From level 6 on.
     Notes(DatabaseId, crate::safeguards::Ask),
-    /// From level 6 on: see [`Loss::kept_with_stand_ins`].
+    /// From level 7 on: see [`Loss::kept_with_stand_ins`].
     KeptWithStandIns(DatabaseId),
 }
 
@@ -182,6 +186,9 @@ impl Frame {
             Self::ToStandIn(_, request) => {
                 (request.records_mut().iter_mut().enumerate()).for_each(|(at, it)| visit(at, it));
             }
+            Self::ToStandInAtLevelSix(_, request) => {
+                (request.records_mut().iter_mut().enumerate()).for_each(|(at, it)| visit(at, it));
+            }
             Self::Ask(_, Question::Call(_, call, ..)) => match &mut call.request.operation {
                 Operation::Change(Change::Upload { piece, .. }) => visit(0, piece),
                 Operation::Change(
@@ -190,6 +197,9 @@ impl Frame {
                     | Change::File { message, .. },
                 ) => visit(0, &mut message.last_piece),
                 Operation::Change(Change::Deliver(delivery)) => {
+                    (delivery.message.iter_mut()).for_each(|it| visit(0, &mut it.last_piece));
+                }
+                Operation::Change(Change::DeliverAtLevelSix(delivery)) => {
                     (delivery.message.iter_mut()).for_each(|it| visit(0, &mut it.last_piece));
                 }
                 _ => {}
@@ -228,7 +238,7 @@ impl Frame {
     pub fn decode(bytes: &Bytes) -> Result<Self, postcard::Error> {
         let (mut frame, rest) = postcard::take_from_bytes::<Self>(bytes)?;
         if rest.is_empty() {
-            return Ok(frame);
+            return Ok(frame.into_current());
         }
         let (labels, mut rest) = postcard::take_from_bytes::<Vec<(usize, usize)>>(rest)?;
         let mut labels = labels.into_iter().peekable();
@@ -246,7 +256,7 @@ impl Frame {
         });
         let is_whole = labels.next().is_none() && rest.is_empty();
         is_whole
-            .then_some(frame)
+            .then(|| frame.into_current())
             .ok_or(postcard::Error::DeserializeBadEncoding)
     }
 }

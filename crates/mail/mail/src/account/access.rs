@@ -4,11 +4,9 @@ use crate::job::{Result, Stop};
 use crate::schema::Listing;
 use crate::{AccessEdit, MAX_APP_NAME_BYTES, MAX_APP_PASSWORDS, Refusal};
 
-pub(crate) fn edit(
-    listing: &mut Listing,
-    edit: &AccessEdit,
-    has_incidents_level: bool,
-) -> Result<()> {
+/// `level` is the database's.
+pub(crate) fn edit(listing: &mut Listing, edit: &AccessEdit, level: u64) -> Result<()> {
+    let has_incidents_level = level >= crate::INCIDENTS_LEVEL;
     let access = &mut listing.access;
     let passwords = &mut access.app_passwords;
     let invalid = |why: &str| Err(Refusal::Invalid(why.into()).into());
@@ -28,8 +26,10 @@ pub(crate) fn edit(
             listing.is_suspended_by_domain = matches!(edit, AccessEdit::SuspendForDomain);
             let earlier = listing.suspensions;
             listing.end_sessions();
-            if has_incidents_level {
+            if level >= crate::LOWEST_SERVED_LEVEL {
                 listing.suspensions = earlier.saturating_add(1);
+            }
+            if has_incidents_level {
                 listing.outbox_stops = listing.outbox_stops.wrapping_add(1);
             }
         }

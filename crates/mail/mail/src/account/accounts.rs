@@ -156,10 +156,8 @@ pub(crate) fn edit_access(
     address: &Address,
     edit: &AccessEdit,
 ) -> Result<()> {
-    let has_incidents_level = crate::schema::level::allows(pages, crate::INCIDENTS_LEVEL)?;
-    try_edit(pages, address, |listing| {
-        access::edit(listing, edit, has_incidents_level)
-    })
+    let level = crate::schema::level::of(pages)?;
+    try_edit(pages, address, |listing| access::edit(listing, edit, level))
 }
 
 pub(crate) fn quota(pages: &mut dyn ReadPages, address: &Address) -> Result<Option<Quota>> {

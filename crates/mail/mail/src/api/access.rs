@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 pub const MAX_APP_PASSWORDS: usize = 16;
 pub const MAX_APP_NAME_BYTES: usize = 64;
 /// From this level on, a listing counts suspensions, kicks and stops of its outbox.
-pub const INCIDENTS_LEVEL: u64 = 6;
+pub const INCIDENTS_LEVEL: u64 = 7;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Access {

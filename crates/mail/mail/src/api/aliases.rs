@@ -118,7 +118,7 @@ pub enum NameEdit {
     /// Like `Renumber`, after a forcing or a restore. The database's new accounts begin above the floor
     /// too. The address need have no account.
     RaiseAbove { floor: UidValidity },
-    /// Level 6. Like `SetName`, if the account also still has the quota that its new domain has counted.
+    /// Level 7. Like `SetName`, if the account also still has the quota that its new domain has counted.
     SetNameWithQuota {
         name: Option<Address>,
         version: u32,

@@ -250,19 +250,21 @@ pub enum Change {
         changes: Vec<FlagChange>,
         known: ModSeq,
     },
-    /// `Delivered`. From level 6 on.
-    Deliver(Box<Delivery>),
+    /// `Deliver` as release 0.5.0 has it. It exists only on a link to such a node.
+    DeliverAtLevelSix(Box<Delivery<()>>),
     /// For the database, if it is still in that timeline. From level 6 on.
     Timeline(candor_store::Epoch, super::TimelineStep),
-    /// `Done`. From level 6 on.
+    /// `Done`. From level 7 on.
     Cold(Box<ColdChange>),
-    /// Each names its answer. From level 6 on.
+    /// Each names its answer. From level 7 on.
     Withdrawal(Box<WithdrawalChange>),
     /// Like `Append` to INBOX, for a sender that has not looked the address up. Refused with `NoSuchAccount`
-    /// unless it is that of an account with no active script and no other name. From level 6 on.
+    /// unless it is that of an account with no active script and no other name. From level 7 on.
     AppendIfPlain {
         message: NewMessage,
     },
+    /// `Delivered`.
+    Deliver(Box<Delivery>),
 }
 
 pub const MAX_UIDL_PART_BYTES: usize = 128 << 10;
@@ -347,6 +349,7 @@ impl Change {
             | Self::AppendEach { .. }
             | Self::File { .. }
             | Self::Deliver(_)
+            | Self::DeliverAtLevelSix(_)
             | Self::NoteStandIn { .. }
             | Self::NoteLogin { .. }
             | Self::NoteSeen { .. }

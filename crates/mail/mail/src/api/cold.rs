@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::{Block, FolderId, MAX_PREFIX_BYTES, Message, Packed, Uid};
 
 /// The format level from which mail is cooled.
-pub const COLD_LEVEL: u64 = 6;
+pub const COLD_LEVEL: u64 = 7;
 /// No message of this size or less is cooled. journal/cold-mail.md compares other sizes.
 pub const MAX_UNCOOLED_BYTES: u64 = 48 << 10;
 /// At least this much of a message's start stays in pages, so that listings need no object.

@@ -11,12 +11,14 @@ use crate::message::flags::add_keywords;
 
 /// Below this level [`super::Change::Deliver`] is refused as `Invalid`.
 pub const DELIVERY_LEVEL: u64 = 6;
+/// From this level on, a node may send [`super::Change::AppendIfPlain`].
+pub const PLAIN_APPEND_LEVEL: u64 = 7;
 pub const MAX_SEEN_NOTES: usize = 64;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Delivery {
+pub struct Delivery<SiteSendings = Vec<SendingId>> {
     /// One for each address. Together they name at most [`super::MAX_FILINGS`] copies, and as many redirects.
-    pub wishes: Vec<Wish>,
+    pub wishes: Vec<Wish<SiteSendings>>,
     /// Absent if no wish needs it. Its own flags are not used.
     pub message: Option<NewMessage>,
     /// For Sieve's `duplicate`. They are left out if any wish is refused, since its mail may come again.
@@ -25,14 +27,14 @@ pub struct Delivery {
 
 /// What the scripts want for one address.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Wish {
+pub struct Wish<SiteSendings = Vec<SendingId>> {
     pub filings: Vec<Filing>,
     /// Where the message is kept if those cannot be made. Absent if a script has rejected it.
     pub fallback: Option<Filing>,
     pub redirects: Vec<Redirect>,
     pub letters: Vec<Letter>,
     /// The envelopes of both kinds that the site's script wants sent. No suspension stops those.
-    pub site_sendings: Vec<SendingId>,
+    pub site_sendings: SiteSendings,
 }
 
 /// A message that a script has written: a vacation response, or a notification.
@@ -69,6 +71,24 @@ pub struct Delivered {
     pub choices: Vec<Choice>,
     /// One for each of the [`Delivery::copies`] of those choices.
     pub uids: Vec<Uid>,
+}
+
+impl<SiteSendings> Delivery<SiteSendings> {
+    /// Release 0.5.0 lacks that field, which is the same as one of the type `()`.
+    pub fn map_site_sendings<New>(self, map: impl Fn(SiteSendings) -> New) -> Delivery<New> {
+        let wishes = self.wishes.into_iter().map(|it| Wish {
+            filings: it.filings,
+            fallback: it.fallback,
+            redirects: it.redirects,
+            letters: it.letters,
+            site_sendings: map(it.site_sendings),
+        });
+        Delivery {
+            wishes: wishes.collect(),
+            message: self.message,
+            seen: self.seen,
+        }
+    }
 }
 
 impl Filing {

@@ -7,7 +7,7 @@ use super::{Flags, FolderId, InternalDate, Uid};
 
 /// Counted in the time that the database is served, so it is never less by any clock.
 pub const HIDDEN_DAYS: u64 = 30;
-/// Level 6. It never comes.
+/// Level 7. It never comes.
 const WITHDRAWN_DUE: u64 = u64::MAX - 1;
 
 /// Never used twice within an account. What a transfer hid later has a higher one, and what a legal

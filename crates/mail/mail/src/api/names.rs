@@ -11,7 +11,7 @@ pub(crate) const MAX_NAME_BYTES: usize = 1000;
 /// The most names in one [`crate::Query::Folders`].
 pub const MAX_DESCRIBED: usize = 256;
 /// From this format level on, every node understands [`crate::Query::NamesStarting`].
-pub const NAMES_STARTING_LEVEL: u64 = 6;
+pub const NAMES_STARTING_LEVEL: u64 = 7;
 
 /// A name that is a folder's, or is subscribed to, or both.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -52,6 +52,6 @@ pub enum OutboxStep {
     /// It is not tried again. The notice goes to INBOX, and so does the message if no folder got it.
     /// A letter, or the redirect of a rejected message, is only removed.
     Return { notice: NewMessage },
-    /// If it has been stopped, its last try is due at once. From level 6 on.
+    /// If it has been stopped, its last try is due at once. From level 7 on.
     HastenIfStopped,
 }

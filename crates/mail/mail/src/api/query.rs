@@ -165,13 +165,13 @@ pub enum Query {
         start: String,
         with_subscriptions: bool,
     },
-    /// `Cold`. From level 6 on.
+    /// `Cold`. From level 7 on.
     Cold(ColdQuery),
-    /// `Scanned`. From level 6 on.
+    /// `Scanned`. From level 7 on.
     Scan(Box<Scan>),
-    /// `Withdrawal`. From level 6 on.
+    /// `Withdrawal`. From level 7 on.
     Withdrawal(Box<WithdrawalQuery>),
     /// `Quota`, with nothing used: the one that this deleted account had last, which a revival gives it.
-    /// The refusal is `NoSuchAccount` if the address has forgotten it. From level 6 on.
+    /// The refusal is `NoSuchAccount` if the address has forgotten it. From level 7 on.
     LastQuota(super::Incarnation),
 }

@@ -347,7 +347,7 @@ pub enum Refusal {
     /// From the client's own node. Every holder has answered, and none has the right bytes.
     #[error("no object store can supply a message just now; try again")]
     ObjectLost,
-    /// From level 6 on.
+    /// From level 7 on.
     #[error("an administrator has ended the session; log in again")]
     Kicked,
 }

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{AccountKey, Address, Lead, MessageKey, SlotRange};
 
-pub const SCAN_LEVEL: u64 = 6;
+pub const SCAN_LEVEL: u64 = 7;
 
 /// Only the owner of the first slot answers, and any other database says `Moved`.
 #[derive(Clone, Debug, Serialize, Deserialize)]

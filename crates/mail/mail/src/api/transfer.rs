@@ -90,13 +90,11 @@ pub enum Step {
         ids: PutBackIds,
     },
     /// Like `PutBack`, but it does what [`super::RetentionChange::KeepAgain`] does.
-    /// From [`KEEP_AGAIN_LEVEL`].
     KeepAgain { folder: String, message: NewMessage },
-    /// Like `KeepAgain`, for a message that had been withdrawn from that folder. From level 6 on.
+    /// Like `KeepAgain`, for a message that had been withdrawn from that folder. From level 7 on.
     WithdrawAgain { folder: String, message: NewMessage },
 }
 
-pub const KEEP_AGAIN_LEVEL: u64 = 6;
 pub const PAST_EVENTS_LEVEL: u64 = 5;
 pub const MAX_PAST_EVENTS: usize = 64;
 

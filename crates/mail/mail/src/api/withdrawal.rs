@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Address, FolderId, HiddenId, Uid};
 
-pub const WITHDRAWAL_LEVEL: u64 = 6;
+pub const WITHDRAWAL_LEVEL: u64 = 7;
 /// By one [`WithdrawalChange::Withdraw`].
 pub const MAX_WITHDRAWN_AT_ONCE: usize = 16;
 const KEY_BYTES: usize = 16;

@@ -45,7 +45,7 @@ pub(super) fn check(pages: &mut dyn ReadPages, address: &Address, tree: Tree) ->
     ensure!(is_counted, "a stream counts its bytes", (sums, stream));
 
     let mut is_listed = conversion::under_way(pages)?.is_some();
-    is_listed |= !level::allows(pages, level::LOWEST_SERVED_LEVEL)?;
+    is_listed |= !level::allows(pages, level::LOWEST_WRITTEN_LEVEL)?;
     for list in [Worklist::Soon, Worklist::Later] {
         is_listed |= graveyard::TREE.get(pages, &list.key(address))?.is_some();
     }

@@ -10,7 +10,7 @@ use crate::account::disk_space;
 use crate::account::mailbox::Mailbox;
 use crate::job::{Result, Time};
 use crate::message::stored;
-use crate::schema::{Entry, Queued, keys, records};
+use crate::schema::{Entry, Queued, keys, level, records};
 use crate::{
     Flags, InternalDate, Letter, MAX_OUTBOX_BYTES, MAX_OUTBOX_LETTERS, MAX_OUTBOX_REDIRECTS,
     NewMessage, Redirect, Refusal, SeenNote, Wish,
@@ -95,7 +95,7 @@ impl Mailbox<'_> {
             };
             let mut queued = self.record_of(redirect, &entry, timeline);
             queued.is_filed |= is_filed;
-            self.add_queued(pages, &queued)?;
+            self.add_queued(pages, queued)?;
             bytes += entry.bytes;
             shared = Some(entry);
         }
@@ -170,7 +170,7 @@ impl Mailbox<'_> {
             is_letter: true,
             ..self.record_of(&outgoing, &entry, now.timeline)
         };
-        self.add_queued(pages, &queued)?;
+        self.add_queued(pages, queued)?;
         self.note_seen(pages, id, unix_seconds, kept_seconds)
     }
 
@@ -195,10 +195,11 @@ impl Mailbox<'_> {
         }
     }
 
-    fn add_queued(&self, pages: &mut dyn WritePages, queued: &Queued) -> Result<()> {
+    fn add_queued(&self, pages: &mut dyn WritePages, mut queued: Queued) -> Result<()> {
         disk_space::require(pages, REDIRECT_BYTES)?;
+        queued.is_of_site &= level::allows(pages, crate::INCIDENTS_LEVEL)?;
         let key = keys::outbox(queued.redirect.id);
-        records::put(pages, self.tree()?, &key, queued)?;
+        records::put(pages, self.tree()?, &key, &queued)?;
         schedule::add(pages, &queued.due(self.address))
     }
 }

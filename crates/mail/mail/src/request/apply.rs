@@ -152,6 +152,7 @@ pub(super) fn apply(
             let uids = open(pages)?.file(pages, filings, &redirects, message, now.timeline)?;
             return Ok(Some(Answer::Filed(uids)));
         }
+        Change::DeliverAtLevelSix(_) => return Err(crate::Refusal::Unavailable.into()),
         Change::Deliver(delivery) => {
             let delivered = open(pages)?.deliver(pages, delivery, now)?;
             return Ok(Some(Answer::Delivered(delivered)));

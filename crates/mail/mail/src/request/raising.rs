@@ -7,7 +7,7 @@ use super::receipts;
 use crate::account::stamping;
 use crate::folder::conversion;
 use crate::job::Result;
-use crate::schema::level::{self, LEVEL, LOWEST_SERVED_LEVEL};
+use crate::schema::level::{self, LEVEL, LOWEST_WRITTEN_LEVEL};
 use crate::schema::records;
 
 /// From this level on, every account has a stamp for its UIDVALIDITYs.
@@ -23,15 +23,15 @@ pub(crate) fn follow(pages: &mut dyn WritePages, cluster_level: Option<u64>) -> 
     raise(pages, level)
 }
 
-/// The level never goes down, and never stays below the lowest that is served.
+/// The level never goes down, and never stays below the lowest that is written.
 pub(super) fn raise(pages: &mut dyn WritePages, wanted: u64) -> Result<()> {
     let found = level::of(pages)?;
-    let level = wanted.max(found).max(LOWEST_SERVED_LEVEL);
+    let level = wanted.max(found).max(LOWEST_WRITTEN_LEVEL);
     level::require_known(level)?;
     if found < STAMPED_LEVEL {
         stamping::begin(pages)?;
     }
-    if found < LOWEST_SERVED_LEVEL {
+    if found < LOWEST_WRITTEN_LEVEL {
         conversion::begin(pages)?;
     }
     match found < level {

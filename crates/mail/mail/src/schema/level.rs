@@ -10,9 +10,11 @@ use super::records;
 use crate::job::{Result, Stop};
 
 /// The highest level that this build reads and writes.
-pub const LEVEL: u64 = 6;
-/// The lowest that it writes, and at which it serves mail. It reads every level.
-pub const LOWEST_SERVED_LEVEL: u64 = 5;
+pub const LEVEL: u64 = 7;
+/// The lowest at which it serves mail. It reads every level.
+pub const LOWEST_SERVED_LEVEL: u64 = 6;
+/// The lowest that it writes, as it does while it raises an older cluster.
+pub const LOWEST_WRITTEN_LEVEL: u64 = 5;
 /// The tree of receipts, which every change reads anyway.
 const TREE: Tree = Tree::fixed(1);
 const KEY: &[u8] = &[7];

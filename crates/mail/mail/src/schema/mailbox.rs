@@ -173,7 +173,7 @@ record! {
         4 => blocks: Vec<Block>,
         /// Level 4. Present once it lies in shared pages.
         5 => tail: Option<Tail>,
-        /// Level 6. Present once it has an object.
+        /// Level 7. Present once it has an object.
         6 => cooling: Option<Cooling>,
     }
 

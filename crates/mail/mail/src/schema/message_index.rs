@@ -1,4 +1,4 @@
-//! Level 6. The records of a database's index of Message-IDs: see `withdrawal::index`.
+//! Level 7. The records of a database's index of Message-IDs: see `withdrawal::index`.
 //!
 //! ```text
 //! key                          value

@@ -27,7 +27,7 @@ record! {
         /// These two are the flags with which the message goes to INBOX.
         11 => system_flags: u8,
         12 => keywords: Vec<String>,
-        /// The site's script has asked for it.
+        /// Level 7, as is the next. The site's script has asked for it.
         13 => is_of_site: bool,
         /// The listing's count when it was queued.
         14 => outbox_stops: u32,

@@ -18,15 +18,15 @@ record! {
         4 => password_changes: u32,
         /// Level 6. So many of the last that `password_changes` counts were suspensions or kicks.
         60 => suspensions: u32,
-        /// Level 6. So many of the last were kicks.
+        /// Level 7. So many of the last were kicks.
         66 => kicks: u32,
-        /// Level 6. How often its outbox has been stopped. See `outbox::stopping`.
+        /// Level 7. How often its outbox has been stopped. See `outbox::stopping`.
         67 => outbox_stops: u32,
-        /// Level 6. How often an operator has switched its script off. Only a restore reads this and the next.
+        /// Level 7. How often an operator has switched its script off. Only a restore reads this and the next.
         88 => scripts_off: u32,
-        /// Level 6. A digest of its withdrawals so far.
+        /// Level 7. A digest of its withdrawals so far.
         89 => withdrawals: u32,
-        /// Level 6. Only a token for its domain has suspended it, so such a token may resume it.
+        /// Level 7. Only a token for its domain has suspended it, so such a token may resume it.
         87 => is_suspended_by_domain: bool,
         /// The one in which the account was created.
         5 => timeline: Epoch,

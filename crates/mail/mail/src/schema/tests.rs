@@ -327,7 +327,7 @@ fn a_database_with_no_level_is_written_at_the_lowest_served_one_until_a_change_r
     lone.must(ANN, create_folder("a"));
     assert_eq!(
         lone.read(super::level::of).unwrap(),
-        crate::LOWEST_SERVED_LEVEL
+        crate::LOWEST_WRITTEN_LEVEL
     );
     for to in [LEVEL, LEVEL, 2] {
         lone.must(ANN, crate::Change::RaiseLevel { to });

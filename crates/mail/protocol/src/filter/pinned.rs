@@ -1,6 +1,7 @@
 //! Keeps a script to the account that it was read from, though the address may have another by now.
 
 use candor_mail::{Address, Incarnation, Refusal, Reply, Request};
+use candor_mail::{Answer, Change, Delivered, Delivery, Operation};
 
 use crate::MailService;
 
@@ -26,5 +27,25 @@ impl<S: MailService> MailService for Pinned<S> {
 
     fn level(&self) -> u64 {
         self.service.level()
+    }
+}
+
+/// Carries out what the scripts want, unless the address has passed to another account since they ran.
+pub(crate) async fn deliver(
+    service: &impl MailService,
+    (account, incarnation): (&Address, Option<Incarnation>),
+    delivery: &Delivery,
+) -> Result<Delivered, Refusal> {
+    let service = Pinned {
+        service: service.clone(),
+        account: account.clone(),
+        incarnation,
+    };
+    let change = Change::Deliver(delivery.clone().into());
+    match service.ask(account, Operation::Change(change)).await {
+        Ok(Answer::Delivered(it)) if it.choices.len() == delivery.wishes.len() => Ok(it),
+        // An active says `Invalid` until it has heard that its cluster was raised to level 6.
+        Ok(_) | Err(Refusal::Invalid(_)) => Err(Refusal::Unavailable),
+        Err(refusal) => Err(refusal),
     }
 }

@@ -64,7 +64,6 @@ pub(super) async fn file<S: MailService>(
     let orders = Orders {
         verdicts: &verdicts,
         groups: &groups(recipients),
-        relay: settings.relay.as_ref(),
     };
     let (message_id, mut results) = intake.file(&orders).await;
     for (result, recipient) in results.iter_mut().zip(recipients) {

@@ -1,5 +1,5 @@
-//! Guesses what Postfix may have folded to a key, for addresses that lack their spelling note:
-//! below level 6, or after a forcing has undone it. That misses rare mixtures.
+//! Guesses what Postfix may have folded to a key, for addresses that lack their spelling note
+//! because a forcing has undone it. That misses rare mixtures.
 
 use std::sync::LazyLock;
 

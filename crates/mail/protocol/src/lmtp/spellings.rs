@@ -1,7 +1,7 @@
 //! Finds the addresses that Postfix takes for the same as a given one, such as `weiß@` for `weiss@`.
 //! Only Postfix's lookups use this. No mail goes to another spelling, which may be another person's.
 
-use candor_mail::{Address, Answer, Operation, Query, Refusal, SPELLING_NOTES_LEVEL};
+use candor_mail::{Address, Answer, Operation, Query, Refusal};
 
 use super::guessed_spellings::guesses;
 use super::{Settings, recipient};
@@ -43,9 +43,6 @@ pub(super) async fn is_another_in_use(
 /// Some of them may not be in use.
 async fn noted(service: &impl MailService, given: &Address) -> Result<Vec<Address>, Refusal> {
     let mut found = Vec::new();
-    if service.level() < SPELLING_NOTES_LEVEL {
-        return Ok(found);
-    }
     for place in given.spelling_notes() {
         match service
             .ask(&place, Operation::Query(Query::Recipient))

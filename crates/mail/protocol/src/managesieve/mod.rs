@@ -15,7 +15,7 @@ use candor_mail::{
 use candor_sieve::MAX_REDIRECTS;
 use tokio::time::Instant;
 
-use crate::filter::{Turns, check_upload, offered_extensions};
+use crate::filter::Turns;
 use crate::imap::Shedding;
 use crate::lmtp::connection::{Connection, Ending};
 use crate::sasl::{Exchange, Mechanism, Step};
@@ -179,7 +179,7 @@ impl<T: Transport, S: MailService, L: Login> Session<T, S, L> {
 
     fn capabilities(&mut self) -> Status {
         let has_relay = self.settings.has_relay;
-        let extensions = Vec::from_iter(offered_extensions(has_relay, self.service.level()));
+        let extensions = Vec::from_iter(candor_sieve::extensions(has_relay));
         let mut lines = vec![
             ("IMPLEMENTATION", "Candor".into()),
             ("SIEVE", extensions.join(" ")),
@@ -365,9 +365,9 @@ impl<T: Transport, S: MailService, L: Login> Session<T, S, L> {
         let (account, _) = self.user.as_ref().expect("only a user manages scripts");
         let turn = self.settings.turns.take(account).await?;
         let (source, has_relay) = (source.to_vec(), self.settings.has_relay);
-        let level = self.service.level();
-        let checked = turn.long(move || check_upload(&source, has_relay, level).map(drop));
-        (checked.await?.ok_or(Refusal::Unavailable)?).map_err(|error| Status::no(&error))
+        let checked =
+            turn.long(move || candor_sieve::Script::compile(&source, has_relay).map(drop));
+        (checked.await?.ok_or(Refusal::Unavailable)?).map_err(|it| Status::no(&it.to_string()))
     }
 
     async fn scripts(&mut self) -> Result<Scripts, Refusal> {

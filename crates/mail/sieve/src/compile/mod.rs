@@ -14,7 +14,7 @@ use crate::vacation::DAY_SECONDS;
 use crate::{Error, MAX_SCRIPT_BYTES, Needs, Script, ScriptName, encoded, refuse, variables};
 use arguments::Arguments;
 
-const EXTENSIONS: [&str; 27] = [
+const EXTENSIONS: [&str; 28] = [
     "body",
     "comparator-i;ascii-casemap",
     "comparator-i;ascii-numeric",
@@ -23,6 +23,7 @@ const EXTENSIONS: [&str; 27] = [
     "date",
     "duplicate",
     "encoded-character",
+    "enotify",
     "envelope",
     "environment",
     "ereject",
@@ -43,13 +44,12 @@ const EXTENSIONS: [&str; 27] = [
     "vacation-seconds",
     "variables",
 ];
-/// Those that release 0.4 lacks. It would keep every message of an account whose script requires one.
-pub const LATER_EXTENSIONS: [&str; 1] = ["enotify"];
 const NO_RELAY: &str = "this server has no relay, so it cannot send mail";
 
 /// Those that are offered. Without a relay, nothing can be sent.
 pub fn extensions(has_relay: bool) -> impl Iterator<Item = &'static str> {
-    (EXTENSIONS.into_iter().chain(LATER_EXTENSIONS))
+    EXTENSIONS
+        .into_iter()
         .filter(move |it| has_relay || !(it.starts_with("vacation") || *it == "enotify"))
 }
 
@@ -87,9 +87,6 @@ impl Script {
         while let Some(call) = calls.next_if(|it| it.name == "require") {
             compiler.require(call)?;
         }
-        let has_later_extensions = LATER_EXTENSIONS
-            .iter()
-            .any(|it| compiler.required.contains(it));
         let mut calls = Vec::from_iter(calls);
         let is_encoded = compiler.required.contains(&"encoded-character");
         if is_encoded {
@@ -99,7 +96,6 @@ impl Script {
         Ok(Self {
             commands: compiler.block(calls.into_iter())?,
             uses_captures: is_encoded || text.split("${").skip(1).any(is_capture),
-            has_later_extensions,
             includes: Vec::from_iter(compiler.includes),
             has_variables: compiler.required.contains(&"variables"),
             needs: compiler.needs,

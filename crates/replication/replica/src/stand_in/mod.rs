@@ -12,6 +12,7 @@ mod files;
 mod guarantee;
 mod holders;
 mod index;
+mod level_six;
 mod messages;
 mod room;
 #[cfg(test)]
@@ -29,6 +30,7 @@ pub use files::{FILES, LOG_FILES, StandInFiles, records_of_own_epoch};
 use files::{parse, read_records};
 pub(crate) use holders::LogHolders;
 use index::{FileIndex, Stretch};
+pub use level_six::{LevelSixAnswer, LevelSixRequest};
 pub(crate) use messages::{Answer, Request};
 pub use messages::{FromStandIn, Holding, ToStandIn};
 pub(crate) use room::Need;

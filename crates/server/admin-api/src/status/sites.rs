@@ -184,6 +184,6 @@ impl Loss<'_> {
             return Some(format!("the site of {} is not known", name_nodes(&without)));
         }
         let is_too_old = nodes.filter_map(|it| it.level).any(|it| it < SITES_LEVEL);
-        is_too_old.then(|| "a commit needs no second site until `candor upgrade finish`".into())
+        is_too_old.then(|| "the sites are not in force until `candor upgrade finish`".into())
     }
 }

@@ -18,7 +18,6 @@ use crate::read::Defects;
 use crate::timeline::Timeline;
 use crate::{ArchiveError, Audit, Flaw, History, Result, UnixMs};
 
-const UNREADABLE_OBJECTS_LEVEL: u64 = 6;
 const CONFIRM_EVERY: Duration = Duration::from_secs(3600);
 /// A round that is overdue still waits this long in a new session, so that it adds no load to a failover.
 /// Only an overdue pruning does not.
@@ -33,18 +32,6 @@ pub struct Verification {
     pub found: Audit,
     /// After what could be was replaced from the copies.
     pub is_latest_whole: bool,
-}
-
-impl Verification {
-    /// In the terms that every node of a cluster at that format level can decode.
-    pub fn for_level(mut self, level: u64) -> Self {
-        for damaged in &mut self.found.damaged {
-            if damaged.flaw == Flaw::Unreadable && level < UNREADABLE_OBJECTS_LEVEL {
-                damaged.flaw = Flaw::CutShort;
-            }
-        }
-        self
-    }
 }
 
 impl<C: LiveCopy> Archiver<C> {

@@ -1,4 +1,4 @@
-//! Level 6. A domain's limits, and the changes that are under way against them: journal/domains.md.
+//! Level 7. A domain's limits, and the changes that are under way against them: journal/domains.md.
 //!
 //! Each domain that has ever had limits has a record at `domains/<name>`. No node watches those.
 

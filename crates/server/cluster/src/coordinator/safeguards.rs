@@ -42,9 +42,9 @@ pub enum Safeguard {
     TakenBy(String),
     /// A restore could not tell what became of the account afterwards.
     Unknown,
-    /// Level 6. Its script was switched off, and its outbox stopped.
+    /// Level 7. Its script was switched off, and its outbox stopped.
     ScriptOff,
-    /// Level 6. The message with this order was withdrawn. Its note is for [`EVERY_ACCOUNT`].
+    /// Level 7. The message with this order was withdrawn. Its note is for [`EVERY_ACCOUNT`].
     Withdrawal(String),
 }
 
@@ -132,7 +132,7 @@ pub struct Safeguards {
     /// Level 6. The database may have forgotten accounts unseen, with UIDVALIDITYs up to this one.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub forgotten_validities: u32,
-    /// Level 6. Only in what a restore hands in. The coordinator keeps them in the domains' own records.
+    /// Level 7. Only in what a restore hands in. The coordinator keeps them in the domains' own records.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub domain_limits: Vec<(String, DomainLimits)>,
 }

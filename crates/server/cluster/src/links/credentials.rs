@@ -162,6 +162,7 @@ mod tests {
     /// The ends of a link from a process at `place` to a node that has `RECORDED` for it.
     async fn link(place: Place) -> Option<[End; 2]> {
         let [caller, judge] = [(); 2].map(|()| Peer {
+            level: 0.into(),
             node: NODE,
             address: Destination::new(address(1).to_string()),
             queues: Default::default(),

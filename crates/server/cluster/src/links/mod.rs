@@ -23,7 +23,7 @@ mod wire;
 
 use std::collections::BTreeMap;
 use std::os::fd::OwnedFd;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
@@ -100,6 +100,8 @@ struct Peer {
     dialled: Mutex<Option<RunId>>,
     /// Of the current link. It changes only while `linked` is locked.
     is_verified: AtomicBool,
+    /// The format level of the build at the other end of the latest link.
+    level: AtomicU8,
     roster: Roster,
 }
 
@@ -113,6 +115,7 @@ impl Peer {
             linked: Mutex::default(),
             dialled: Mutex::default(),
             is_verified: false.into(),
+            level: 0.into(),
             roster: roster.clone(),
         })
     }
@@ -211,6 +214,18 @@ impl Links {
     /// this node has no record of the peer.
     pub fn is_verified(&self, node: NodeId) -> bool {
         (self.peers.read().get(&node)).is_some_and(|peer| peer.is_verified())
+    }
+
+    /// The highest format level that the build at the other end of the latest link reads.
+    pub fn level_of(&self, node: NodeId) -> Option<u64> {
+        Some(
+            self.peers
+                .read()
+                .get(&node)?
+                .level
+                .load(Ordering::Relaxed)
+                .into(),
+        )
     }
 
     /// `None` while the link is down. The counts stay zero if the kernel does not tell them.

@@ -20,7 +20,7 @@ use super::accept::{Arrival, in_time};
 use super::congestion::avoid_bbr;
 use super::credentials::Terms;
 use super::dozing::Traffic;
-use super::handshake::{self, HandshakeError, Identity, Purpose, RunId};
+use super::handshake::{self, Caller, HandshakeError, Identity, Purpose, RunId};
 use super::lane::{read_lane, write_lane};
 use super::queue::frame_queue;
 use super::throttle::FailureLog;
@@ -39,6 +39,7 @@ const KNOCK: Purpose = Purpose {
 /// The makings of a link to one process.
 struct Streams {
     run: RunId,
+    level: u8,
     terms: Terms,
     /// One connection for each lane, in the order of [`Lane::ALL`].
     lanes: [Wire; 3],
@@ -128,16 +129,21 @@ impl PeerTask {
                 attempt,
             })
         };
-        let ((run, terms, log), (calls_run, _, calls), (bulk_run, _, bulk)) =
+        let ((Caller { run, level, .. }, terms, log), (of_calls, _, calls), (of_bulk, _, bulk)) =
             tokio::try_join!(dial(Lane::Log), dial(Lane::Calls), dial(Lane::Bulk))?;
-        if run != calls_run || run != bulk_run {
+        if run != of_calls.run || run != of_bulk.run {
             return Err(io::Error::other("it restarted during the handshake").into());
         }
         let lanes = [log, calls, bulk];
-        Ok(Streams { run, terms, lanes })
+        Ok(Streams {
+            run,
+            level,
+            terms,
+            lanes,
+        })
     }
 
-    async fn dial(&self, purpose: Purpose) -> Result<(RunId, Terms, Wire), HandshakeError> {
+    async fn dial(&self, purpose: Purpose) -> Result<(Caller, Terms, Wire), HandshakeError> {
         in_time(async {
             let (stream, node) = (self.connect(purpose).await?, self.peer.node);
             self.path.connected();
@@ -151,7 +157,7 @@ impl PeerTask {
             *self.peer.dialled.lock() = Some(run);
             let terms = self.peer.agree_on_terms(wire.stream(), run).await?;
             trial::dial(wire.stream(), &self.path, &peer).await?;
-            Ok((run, terms, wire))
+            Ok((peer, terms, wire))
         })
         .await
     }
@@ -213,6 +219,7 @@ impl PeerTask {
         let node = self.peer.node;
         self.is_carrying.store(true, Ordering::Relaxed);
         let [log, calls, bulk] = Lane::ALL.map(|_| frame_queue());
+        self.peer.level.store(streams.level, Ordering::Relaxed);
         *self.peer.queues.write() = Some([log.0, calls.0, bulk.0]);
         (self.peer).note_link(Some((streams.run, streams.terms.credential)));
         let watched = [Lane::Log, Lane::Calls].map(|lane| streams.lanes[lane as usize].socket());
@@ -310,8 +317,13 @@ impl Gathering {
             self.lanes[usize::from(channel)] = Some(stream);
             match std::mem::take(&mut self.lanes) {
                 [Some(log), Some(calls), Some(bulk)] => {
-                    let (run, lanes) = (caller.run, [log, calls, bulk]);
-                    return Streams { run, terms, lanes };
+                    let (run, level, lanes) = (caller.run, caller.level, [log, calls, bulk]);
+                    return Streams {
+                        run,
+                        level,
+                        terms,
+                        lanes,
+                    };
                 }
                 partial => self.lanes = partial,
             }

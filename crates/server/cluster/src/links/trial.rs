@@ -17,7 +17,7 @@ use super::wire::Duplex;
 /// Several jumbo frames.
 static BALLAST: [u8; 32 << 10] = [0; _];
 /// Builds of this format level take [`NO_BALLAST`] in its place.
-const NO_BALLAST_LEVEL: u8 = 6;
+const NO_BALLAST_LEVEL: u8 = 7;
 const NO_BALLAST: [u8; 1] = [1];
 
 /// What a dialler knows against the path to one peer.

@@ -309,7 +309,7 @@ impl DataFolder {
         }
     }
 
-    /// Whether its level must rise before mail is served, which shuts out releases before 0.4.0.
+    /// Whether its level must rise before mail is served, which shuts out releases before 0.5.0.
     pub fn needs_conversion(path: &Path) -> bool {
         let text = read_checked(&path.join(LAYOUT_FILE)).ok().flatten();
         text.is_some_and(|it| is_too_old_to_serve(Stamp::parse(&it).level))

@@ -18,7 +18,7 @@ use super::{Ask, RELIEF_TIMEOUT, Told};
 use crate::copy::HostedCopy;
 
 /// From this level on, every node understands `Ask::LastMarks`.
-const LAST_MARKS_LEVEL: u64 = 6;
+const LAST_MARKS_LEVEL: u64 = 7;
 const LENT_LOG_BYTES: u64 = 1 << 20;
 const PEER_TIMEOUT: Duration = Duration::from_secs(1);
 const STALL_NOTES_READ_TIMEOUT: Duration = Duration::from_secs(30);

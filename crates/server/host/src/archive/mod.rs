@@ -102,7 +102,7 @@ pub(crate) enum Ask {
     FindProbe(u64),
     Timings(DatabaseId, Position, Position),
     Relieve(DatabaseId, Epoch, Position),
-    /// Level 6.
+    /// Level 7.
     LastMarks,
 }
 
@@ -339,7 +339,7 @@ impl Archiving {
             }
             Ask::Verify(id) => {
                 let verified = archiver(id)?.verify().await;
-                verified.map(|it| Told::Verified(it.for_level(self.node.level())))
+                verified.map(Told::Verified)
             }
             Ask::Log(id, timeline, from) => {
                 let records = Live::new(self, id).lend_log(timeline, from).await;

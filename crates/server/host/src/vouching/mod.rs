@@ -27,7 +27,7 @@ pub(crate) use enrolling::enrol;
 use files::MemoryFiles;
 
 /// From this format level on, every node understands [`Frame::VoteBatch`].
-const VOTE_BATCH_LEVEL: u64 = 6;
+const VOTE_BATCH_LEVEL: u64 = 7;
 const SAVE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 /// Remembers the coordinator's records, and votes on claims.

@@ -3,9 +3,9 @@
 //! Its changes are refused once the address has another account, and its messages once a later run
 //! has begun, on whichever node. That one lists the account afterwards, so nothing is put back twice.
 
-use candor_mail::{AccountId, PutBackIds, Request, RetentionChange, Step, TransferId};
+use candor_mail::NewMessage;
+use candor_mail::{AccountId, PutBackIds, Request, Step, TransferId};
 use candor_mail::{Address, Answer, Change, Incarnation, Operation, Query, Refusal, Reply};
-use candor_mail::{KEEP_AGAIN_LEVEL, NewMessage};
 use candor_protocol::MailService;
 use candor_service::HostService;
 use candor_store::Epoch;
@@ -86,10 +86,6 @@ impl Fenced {
     }
 
     fn put_back(&self, folder: String, message: NewMessage) -> Change {
-        if self.target == Target::Hold && self.service.level() < KEEP_AGAIN_LEVEL {
-            let message = message.into();
-            return Change::Retention(RetentionChange::KeepAgain { folder, message });
-        }
         let step = match (self.target, self.noted_as) {
             (Target::Hold, _) => Step::KeepAgain { folder, message },
             (Target::Withdrawn, _) => Step::WithdrawAgain { folder, message },

@@ -69,7 +69,7 @@ fn a_conversion_is_paced_and_each_active_goes_on_where_the_last_stopped() {
 #[test]
 fn the_step_from_a_served_level_converts_nothing() {
     let mut trio = Trio::new();
-    trio.set_level(LOWEST_SERVED_LEVEL);
+    trio.set_level(LOWEST_WRITTEN_LEVEL);
     trio.change(ANN, create_accounts([ANN])).unwrap();
     trio.change(ANN, Change::RaiseLevel { to: LEVEL }).unwrap();
     assert!(!is_converting(&mut trio));

@@ -14,7 +14,7 @@ use futures_util::stream::{self, StreamExt};
 
 use super::{Deliveries, Progress, calls_at_once};
 use crate::MailService;
-use crate::filter::{self, Relay, Verdict};
+use crate::filter::{self, Verdict};
 
 /// Of one change, beside its first wish.
 const MAX_WISH_BYTES: usize = 256 << 10;
@@ -27,7 +27,6 @@ pub(crate) struct Orders<'a> {
     pub verdicts: &'a [Result<Verdict, Refusal>],
     /// Targets with the same number share their copies.
     pub groups: &'a [usize],
-    pub relay: Option<&'a Relay>,
 }
 
 /// The change for one group, as it is gathered.
@@ -105,8 +104,7 @@ impl<S: MailService> Deliveries<S> {
                         gathered.carrier.map(|it| message_for(&list[it], uploaded));
                     let target = &list[group].target;
                     let account = (&target.account, target.incarnation);
-                    let delivered =
-                        filter::deliver(service, account, orders.relay, &gathered.delivery).await;
+                    let delivered = filter::deliver(service, account, &gathered.delivery).await;
                     gathered.delivery.message = None;
                     (gathered, delivered)
                 });

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use candor_events::Outcome;
 use candor_events::timings::{self, Operation};
-use candor_mail::{DELIVERY_LEVEL, Refusal};
+use candor_mail::{PLAIN_APPEND_LEVEL, Refusal};
 use futures_util::future::join_all;
 use tokio::time::Instant;
 
@@ -242,7 +242,7 @@ impl<T: Transport, S: MailService> Session<T, S> {
             found
         };
         let must_end = || has_found.load(Ordering::Relaxed) && !brief.lasts();
-        let may_guess = has_invited && service.level() >= DELIVERY_LEVEL;
+        let may_guess = has_invited && service.level() >= PLAIN_APPEND_LEVEL;
         let sole = addresses[0].as_deref().filter(|_| may_guess);
         let guess = sole.and_then(|it| Recipient::guess(settings, it));
         let could_guess = guess.is_some();
