@@ -723,3 +723,17 @@ Nobody else has checked this.
 | change | why |
 |---|---|
 | `test_one_whose_files_are_away_is_not_forced_on_by_that_command` shares its steps with a new test, which first waits for a rebuild. Its own steps and assertions are the same | It failed once, when the planner began a rebuild just before the crash. `site gone --wait` then never ended, since it took the rebuild for progress. The command was mended |
+
+## Races in tests, and the harness that rules them out
+
+Nobody else has checked these. [The search](searching-for-chance-failures.md) has the causes.
+
+| change | why |
+|---|---|
+| A disk's `heal`, a node's "clear", `kill` and a power cut wait for up to 20 s until the faults that were ordered have struck | A test that ended its fault too soon failed at its end. The verdict is the same, and a fault now lasts at least as long |
+| `test_errors_at_the_first_write_leave_the_log_as_it_was` waits for all three read errors, and compares the log again | It healed the disk before they struck, in 6 of 80 runs. Stricter |
+| `test_mail_that_a_forcing_gives_up_is_set_aside_and_can_be_put_back` waits for its sync error, and kills the nodes together | It could kill them first. No assertion changed |
+| Eleven modules force through `harness/forcing.py`, which pauses all nodes before it kills any, and forces once every running copy answers | A survivor could begin a failover, and a late node a new activation. Stricter: three of them repeated the order until it was taken, and now give it once |
+| `test_a_copy_with_mail_that_two_disks_and_etcd_forgot_is_kept_and_replaced`, `test_no_node_number_is_used_again_after_an_unseen_restore` and the clone in `test_clones` hide their restore of etcd | They need one that no node notices, which was left to chance |
+| 25 assertions that a log has a line wait for it, for up to 10 s. Exact counts are still exact | A node waits for its log's thread for only 20 ms a second, and nothing promises more |
+| The relay of `test_far_site` and `test_slow_etcd` is a process of its own | It shared an interpreter with the load, so a link of 60 ms took up to 5.6 s. The delay and the load's settings are the same |

@@ -220,10 +220,10 @@ class Limits(ClusterCase):
         reconfigure(node)
         for name in ("p@ssw0rd", "hunter2", address(0)):
             self.assertEqual(authenticate(node.imap(), name, "wrong"), WRONG)
-        log = node.log.read_text()
-        self.assertNotRegex(log, "ssw0rd|hunter2")
-        self.assertRegex(log, f"login failed.*{address(0)}")
-        self.assertEqual(log.count("IMAP login"), 2, "a name that is no address is free, so it must not fill the log")
+        node.await_logged(f"login failed.*{address(0)}", is_restarted=True)
+        lines = node.await_logged("IMAP login", times=2, is_restarted=True)
+        self.assertNotRegex(node.log.read_text(), "ssw0rd|hunter2")
+        self.assertEqual(len(lines), 2, "a name that is no address is free, so it must not fill the log")
 
     def test_only_a_listed_proxy_names_the_client(self):
         node, user = self.start().nodes[0], address(0)
@@ -244,7 +244,7 @@ class Limits(ClusterCase):
         sessions = [Imap(imap, connect=coming_from(f"127.0.0.{last}")) for last in (4, 5, 4)]
         self.assertEqual([it.greeting.split()[1] for it in sessions], [b"OK", b"OK", b"BYE"])
         self.assertEqual(authenticate(sessions[1], user, "wrong"), WRONG)
-        self.assertRegex(node.log.read_text(), r"login failed.*127\.0\.0\.5")
+        node.await_logged(r"login failed.*127\.0\.0\.5", is_restarted=True)
         self.assertEqual(authenticate(sessions[0], user, PASSWORD), "OK")
         senders = [re.search(rb"Received: .*\[(.*)\]", it)[1] for it in sessions[0].bodies().values()]
         self.assertEqual(senders, [b"IPv6:2001:db8::7", b"127.0.0.2"])
@@ -267,7 +267,7 @@ class Limits(ClusterCase):
         for session in (implicit, upgraded):
             self.assertIn(b"AUTH=PLAIN", session.ok("CAPABILITY").untagged[0])
             self.assertEqual([authenticate(session, address(0), it) for it in ("x", PASSWORD)], [WRONG, "OK"])
-        self.assertEqual(len(re.findall(r"login failed.*192\.0\.2\.7", node.log.read_text())), 2)
+        self.assertEqual(len(node.await_logged(r"login failed.*192\.0\.2\.7", times=2, is_restarted=True)), 2)
 
     def start_haproxy(self, node, source):
         """Returns its addresses for IMAP, with version 1, and for LMTP, with version 2."""

@@ -4,7 +4,7 @@ import contextlib
 import shutil
 from urllib.parse import quote
 
-from harness import mail
+from harness import forcing, mail
 from harness.archive import ArchiveCase, moment
 from harness.cluster import PASSWORD, address
 from harness.system import wait_until
@@ -59,8 +59,7 @@ class Grown(Growing):
 
         wait_until(lambda: states() == ["waiting", "waiting"], cluster.summary)
         for database in (0, 1):
-            force = ("database force-activate", database)
-            wait_until(lambda it=force: "Answering" in cluster.command(*it).stdout, "it to wait")
+            forcing.await_preview(cluster, database)
         self.succeed("database force-activate", 0, "--accept-data-loss")
         self.assertEqual(states(), ["activating", "waiting"])
         self.assertIn("every other database", cluster.command("status").stdout)

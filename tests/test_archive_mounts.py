@@ -7,6 +7,7 @@ import time
 from pathlib import Path
 
 from harness.clock import HOUR, Clock
+from harness.cluster import await_logged
 from harness.node_disks import point
 from harness.system import wait_until
 from test_archive_owner import USER, OwnerCase
@@ -45,7 +46,7 @@ class OlderCopyUnderTheMountPoint(OwnerCase):
         finally:
             is_done.set()
             flapping.join()
-        self.assertIn("Is the folder mounted?", "".join(it.logged() for it in self.cluster.nodes))
+        await_logged(self.cluster.nodes, r"Is the folder mounted\?")
         self.assertEqual([name for name, content in contents(under).items() if before.get(name) != content], [])
         wait_until(lambda: self.cluster.command("archive flush").returncode == 0, "the archive to catch up")
         self.assert_all_is_restored()

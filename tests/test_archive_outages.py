@@ -6,7 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
-from harness import mail
+from harness import forcing, mail
 from harness.archive import S3, ArchiveCase, moment
 from harness.cluster import address
 from harness.moving import Relay
@@ -86,7 +86,7 @@ class Outages(ArchiveCase):
         def force(*options):
             return self.cluster.command("database force-activate", 0, *options)
 
-        wait_until(lambda: force().stdout, "what forcing would give up", 60, pause=0.5)
+        forcing.await_preview(self.cluster, 0)
         self.assertIn("--without-archive", force("--accept-data-loss").stderr)
         self.assertEqual(self.cluster.databases()[0]["state"], "waiting")
         result = force("--accept-data-loss", "--without-archive")

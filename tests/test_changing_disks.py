@@ -1,7 +1,7 @@
 """A copy that changes disks keeps its database safe, and the files that it leaves go only with proof."""
 
 from harness import mail, small_disks
-from harness.cluster import address
+from harness.cluster import address, kill_together
 from harness.disk import LOG_BYTES, PAGE_BYTES, Pages, holding
 from harness.events import metrics
 from harness.imap import ImapError
@@ -79,7 +79,7 @@ class FaultyOldDisk(TwoDisks):
         self.old.lie("read_error", "db0/log")
         self.order("retire", 1)
         wait_until(lambda: "has left disk 1" in self.node.logged(), self.describe)
-        self.assertIn("with all its files", self.node.logged())
+        self.node.await_logged("with all its files")
         self.assert_copies_identical()
         self.assert_has_all_mail()
 
@@ -96,7 +96,7 @@ class FaultyOldDisk(TwoDisks):
         self.await_mail()
         self.cluster.checkpoint()
         self.order("retire", 1, "--wait")
-        self.assertIn("with all its files", self.node.logged())
+        self.node.await_logged("with all its files")
         # They go once the new copy has been verified.
         wait_until(lambda: not disk_reports(self.node)[1]["old_copies"], self.describe, 120)
         self.assert_copies_identical()
@@ -211,8 +211,8 @@ class OldFiles(TwoDisks):
         self.new.lie("sync_error", "db0/*")
         self.order("retire", 1)
         self.await_arrival()
-        for node in self.cluster.nodes:
-            node.kill()
+        self.new.await_count("sync_error")
+        kill_together(self.cluster.nodes)
         self.new.heal()
         for file in (self.node.data / "disk2/db0").glob("*"):
             file.unlink()

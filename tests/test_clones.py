@@ -75,7 +75,7 @@ class OwnCoordinator(ClusterCase):
         lost = [user for user in self.users if not originals[0].imap(user).bodies()]
         self.assertEqual(lost, [])
         self.assertEqual(seen_by_clones, [[1, 2], [1, 2]])
-        self.assertIn("is not the process that is registered", third.logged())
+        third.await_logged("is not the process that is registered")
         self.assert_copies_identical()
 
     def test_node_that_restarts_and_gets_the_list_of_nodes_late_activates_nothing_with_a_clone(self):
@@ -121,7 +121,7 @@ class OwnCoordinator(ClusterCase):
             shutil.rmtree(clone.data)
             node.copy_disk(clone.data)
         # So it would too after a restore that it can see.
-        self.own_etcd.put_files_back(self.etcd.copy_files())
+        self.own_etcd.put_files_back(self.etcd.copy_files(), is_hidden=True)
         for clone in clones:
             self.move(clone)
             clone.start()

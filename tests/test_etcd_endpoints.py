@@ -174,7 +174,7 @@ class Roles(ClusterCase):
         tls = {"etcd_ca": ca, "etcd_certificate": client[0], "etcd_key": client[1]}
         node = self.start(databases=1, users=1, etcd=etcd.url, **tls).nodes[0]
         wait_until(lambda: "since its roles do not allow that" in node.logged(), "the warning", 40)
-        self.assertIn("--auto-compaction-retention", node.logged())
+        node.await_logged("--auto-compaction-retention")
 
 
 class Consent(ClusterCase):

@@ -21,7 +21,7 @@ class FarSite(FaultCase):
         """Whichever end dials, each link to the last site goes through a delay."""
         for target in self.cluster.nodes:
             front = Distant(self, int(target.entry["peer"].rsplit(":", 1)[1]))
-            front.delay_seconds = ROUND_TRIP_SECONDS
+            front.set_delay(ROUND_TRIP_SECONDS)
             for node in self.near if target in self.far else self.far:
                 config = Path(node.entry["config"])
                 direct = rf'(?m)^(id = {target.id}\n(?:.+\n)*?peer = )".*"'

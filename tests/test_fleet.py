@@ -211,6 +211,6 @@ class Stopping(Fleet, ClusterCase):
         busy.finish(mail.message("last"))
         node.await_death()
         self.assertNotIn("before all is handed over", node.logged())
-        self.assertIn("this node is stopping; asking node", node.logged())
+        node.await_logged("this node is stopping; asking node")
         self.assertEqual(self.cluster.databases()[0]["preferred"], node.id)
         self.assertIn(b"MESSAGES 1", other.imap(user).ok("STATUS INBOX (MESSAGES)").lines("STATUS")[0])

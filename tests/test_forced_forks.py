@@ -4,7 +4,7 @@ import contextlib
 import time
 from collections.abc import Callable
 
-from harness import mail
+from harness import forcing, mail
 from harness.archive import moment
 from harness.cluster import Node
 from harness.lmtp import stuffed
@@ -57,8 +57,7 @@ class ForcedForks(LockoutCase):
         emptied.kill()
         emptied.replace_disk()
         in_parallel(lambda node: node.start(), [former, emptied])
-        force = ("database force-activate", 0, "--accept-data-loss")
-        wait_until(lambda: self.cluster.command(*force).returncode == 0, "the forcing", pause=1)
+        forcing.force(self.cluster, 0)
         return witness
 
     def subjects(self) -> list[str]:

@@ -3,11 +3,12 @@
 import os
 import shutil
 import time
+from functools import partial
 from pathlib import Path
 
-from harness import mail
+from harness import forcing, mail
 from harness.case import ClusterCase
-from harness.cluster import address, candor
+from harness.cluster import address, candor, kill_together
 from harness.disk import BLOCK_BYTES, File, Pages, as_in, holding
 from harness.lmtp import LmtpError
 from harness.system import wait_until
@@ -54,6 +55,7 @@ class ForcingCase(ClusterCase):
         return self.cluster.command("database force-activate", *arguments)
 
     def force_on(self, which=0):
+        forcing.await_preview(self.cluster, 0)
         done = self.force(which, "--accept-data-loss")
         self.assertEqual(done.returncode, 0, done.stderr)
         self.assertEqual(self.database()["state"], "online")
@@ -108,7 +110,7 @@ class DeadNodes(ForcingCase):
         self.assert_refused("only the copy on node")
         b.replace_disk()
         b.start()
-        wait_until(lambda: "Answering" in self.force(0).stdout, "two copies to answer")
+        forcing.await_preview(self.cluster, 0)
 
     def test_the_command_shows_the_loss_and_then_accepts_it(self):
         self.assert_refused("is online")
@@ -249,7 +251,6 @@ class DeadNodes(ForcingCase):
         self.etcd.wipe()
         self.b.start()
         self.c.start()
-        wait_until(lambda: "Answering" in self.force(0).stdout, self.cluster.summary)
         self.force_on()
         expected += self.deliver(self.b, "new")
         self.a.start()
@@ -270,8 +271,8 @@ class LostLog(ForcingCase):
         old = {path: path.read_bytes() if path.exists() else b"" for path in files}
         lost = self.deliver(self.a, "lost")
         self.cluster.checkpoint()
+        kill_together(nodes)
         for node in nodes:
-            node.kill()
             node.empty_stand_in()
         # Every disk forgets the last checkpoint, and a block of the log after it.
         for path, contents in old.items():
@@ -356,8 +357,7 @@ class BrokenPromise(ForcingCase):
         self.cluster.wait_healthy()
         forgotten = self.deliver(a, "forgotten")
         self.cluster.checkpoint()
-        for node in self.cluster.nodes:
-            node.kill()
+        kill_together(self.cluster.nodes)
         restore(backup)
         for node in (a, b):
             node.replace_disk(old[node])
@@ -383,7 +383,7 @@ class BrokenPromise(ForcingCase):
 
     def test_an_operator_can_say_that_the_files_of_etcd_went_back(self):
         def restore(backup):
-            self.etcd.put_files_back(backup)
+            self.etcd.put_files_back(backup, is_hidden=False)
             done = candor("coordinator", "restored", "--config", self.a.entry["config"])
             self.assertEqual(done.returncode, 0, done.stderr)
 
@@ -391,7 +391,8 @@ class BrokenPromise(ForcingCase):
 
     def test_a_copy_with_mail_that_two_disks_and_etcd_forgot_is_kept_and_replaced(self):
         a, c = self.a, self.c
-        expected, forgotten = self.forget_mail(self.etcd.copy_files, self.etcd.put_files_back)
+        restore = partial(self.etcd.put_files_back, is_hidden=True)
+        expected, forgotten = self.forget_mail(self.etcd.copy_files, restore)
         self.wait_for("online")
         expected += self.deliver(a, "new", 1)
 

@@ -9,7 +9,7 @@ import urllib.request
 from harness import mail
 from harness.archive import ArchiveCase
 from harness.case import ClusterCase
-from harness.cluster import address
+from harness.cluster import address, kill_together
 from harness.events import metrics
 from harness.imap import ImapError
 from harness.system import wait_until
@@ -48,17 +48,11 @@ class Forgetting:
         database = self.database(node)
         return database["state"] == "online" and database["active"] != old.id
 
-    def kill_together(self, nodes):
-        for node in nodes:
-            node.pause()
-        for node in nodes:
-            node.kill()
-
     def pause_unawares(self, active, passives, dying=()):
         """It learns nothing of what follows, since its links have ended by then."""
         self.etcd.kill()
         active.pause()
-        self.kill_together(dying)
+        kill_together(dying)
         link = f'candor_peer_up{{peer="{active.id}"}}'
         wait_until(lambda: not any(metrics(node)[link] for node in passives), "its links to end")
         self.etcd.start()
@@ -83,10 +77,9 @@ class AmongThree(Forgetting, ClusterCase):
         self.pause_unawares(old, [holder, emptied])
         wait_until(lambda: self.has_replaced(holder, old), "a failover")
         self.deliver(holder, "after")
-        self.kill_together([holder, emptied])
+        kill_together([holder, emptied])
         shutil.rmtree(emptied.data / "db0")
-        self.etcd.put_files_back(files)
-        self.etcd.hide_restore()
+        self.etcd.put_files_back(files, is_hidden=True)
         emptied.start()
         old.resume()
         self.assert_waits_until([holder], old, 8)
@@ -106,7 +99,7 @@ class AmongThree(Forgetting, ClusterCase):
         # A build that saves no revision fails below.
         with contextlib.suppress(AssertionError):
             wait_until(lambda: has_saved(nodes[0]), "the revision to be saved", 20)
-        self.kill_together(nodes)
+        kill_together(nodes)
         self.etcd.restore(backup)
         grant_leases(self.etcd, 400)
         self.assertEqual(generation(), 0)
@@ -132,9 +125,8 @@ class AmongFive(Forgetting, ArchiveCase):
         wait_until(vouch, "a failover", pause=0.3)
         self.deliver(passives[0], "after")
         self.flush()
-        self.kill_together(passives)
-        self.etcd.put_files_back(files)
-        self.etcd.hide_restore()
+        kill_together(passives)
+        self.etcd.put_files_back(files, is_hidden=True)
         for node in spares:
             node.start()
         old.resume()
@@ -164,9 +156,8 @@ class AmongFive(Forgetting, ArchiveCase):
         wait_until(has_rebuilt, lambda: f"the rebuild: {self.database(active)}", pause=0.3)
         self.deliver(active, "after")
         wait_until(lambda: active.http("POST", "/v1/archive/flush", f"Bearer {active.token}", {})[0] == 200, "a flush")
-        self.kill_together([active, joining])
-        self.etcd.put_files_back(files)
-        self.etcd.hide_restore()
+        kill_together([active, joining])
+        self.etcd.put_files_back(files, is_hidden=True)
         spare.start()
         for node in (one, other):
             node.resume()

@@ -8,6 +8,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from harness import forcing
 from harness.archive import ArchiveCase, moment
 from harness.case import FaultCase
 from harness.cluster import CANDOR, PASSWORD, address, candor
@@ -128,16 +129,10 @@ class Commands(Growing):
         self.deliver(moved)
         before, statuses = self.all_mail(), self.statuses()
 
-        for node in cluster.nodes:
-            node.kill()
-        for node, disk in zip(cluster.nodes, old, strict=True):
-            node.empty_stand_in()
-            shutil.rmtree(node.data / "db0")
-            (disk / "db0").rename(node.data / "db0")
-            node.start()
+        disks = dict(zip(cluster.nodes, old, strict=True))
+        forcing.take_back(cluster.nodes, lambda: forcing.put_copies_back(cluster.nodes, 0, disks))
         wait_until(lambda: cluster.databases()[1]["state"] == "online", cluster.summary)
-        wait_until(lambda: cluster.databases()[0]["state"] == "waiting", cluster.summary)
-        self.succeed("database force-activate", 0, "--accept-data-loss")
+        forcing.force(cluster, 0)
 
         self.assertEqual(self.mailbox(moved[0]), before[self.users().index(moved[0])])
         self.assert_each_account_once(cluster)

@@ -1,15 +1,13 @@
 """A rename writes to two databases, and a forcing may undo one of them."""
 
 import contextlib
-import shutil
 import unittest
 from collections.abc import Callable
 
-from harness import mail
+from harness import forcing, mail
 from harness.accounts import AccountSteps
 from harness.case import ClusterCase
 from harness.cluster import address
-from harness.system import in_parallel, wait_until
 
 
 class Forced(AccountSteps, ClusterCase):
@@ -127,14 +125,6 @@ class Forced(AccountSteps, ClusterCase):
         # The record then names an epoch that the old copies lack, so the database waits.
         cluster.switch_over(database, others[0])
         cluster.wait_healthy()
-        for node in cluster.nodes:
-            node.kill()
-            node.empty_stand_in()
-        for node in others:
-            shutil.rmtree(node.data / f"db{database}")
-            shutil.copytree(before[node] / f"db{database}", node.data / f"db{database}")
-        shutil.rmtree(witness.data / f"db{database}")
-        in_parallel(lambda node: node.start(), cluster.nodes)
-        wait_until(lambda: "Answering" in cluster.command("database force-activate", database).stdout, "it to wait")
-        self.order("database force-activate", database, "--accept-data-loss")
+        forcing.take_back(cluster.nodes, lambda: forcing.put_copies_back(cluster.nodes, database, before))
+        forcing.force(cluster, database)
         cluster.wait_healthy()

@@ -67,7 +67,7 @@ class BesideOtherUsers(Restores):
         candor("coordinator", "restored", "--config", node.entry["config"]).check_returncode()
         wait_until(lambda: saved(node).get("generation"), "the next generation to be saved")
         self.kill_all()
-        self.etcd.put_files_back(files)
+        self.etcd.put_files_back(files, is_hidden=False)
         self.assertEqual(self.generation(), 0)
         node.start()
         wait_until(self.generation, "the restore to be noticed", 30)

@@ -178,7 +178,7 @@ class Unmounted(FaultCase):
             self.assertIn("are the disks mounted?", self.cluster.command("status").stdout)
             self.crash()
         for node in late:
-            self.assertRegex(node.log.read_text(), "WARN.*data folder .* is empty.*mounted")
+            node.await_logged("WARN.*data folder .* is empty.*mounted", is_restarted=True)
             self.flip(node)
         self.start_all()
         self.check_history(served_by=late[0])
@@ -198,7 +198,7 @@ class Unmounted(FaultCase):
             self.recover()
             self.make_active(node, self.load.users)
             self.run_load(0.5)
-        self.assertEqual(node.log.read_text().count("is not the one that node 1 last ran on"), 3)
+        self.assertEqual(len(node.await_logged("is not the one that node 1 last ran on", 3, is_restarted=True)), 3)
         self.check_history(served_by=node)
 
     def test_swapped_folders_are_refused_and_serve_once_swapped_back(self):

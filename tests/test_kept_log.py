@@ -6,7 +6,7 @@ import time
 
 from harness import mail, small_disks
 from harness.case import ClusterCase
-from harness.cluster import address
+from harness.cluster import address, await_logged
 from harness.disk import LOG_BYTES, Pages
 from harness.system import in_parallel, wait_until
 
@@ -116,7 +116,7 @@ class LyingDisks(KeptLogCase):
         image = Pages(self.liars[0], 0).all()[page]
         wait_until(lambda: self.third.count("pages_detected"), "the read-back to find the lost write")
         wait_until(lambda: not Pages(self.third, 0).unlike({page: image}), "its repair")
-        self.assertIn("is being seeded", "".join(node.logged() for node in self.liars))
+        await_logged(self.liars, "is being seeded")
 
 
 class Scrubbed(KeptLogCase):
@@ -194,7 +194,7 @@ class NodeDownForGood(KeptLogCase):
         for node in others:
             self.assertGreater(segment_bytes(node), disk_mib * MIB * percent // 100 // 3)
             self.assertIn("gives up the oldest", node.copies()[0]["kept_log_alarm"])
-            self.assertEqual(node.logged().count("gives up the oldest"), 1)
+            self.assertEqual(len(node.await_logged("gives up the oldest")), 1)
 
         third.start()
         self.assert_copies_identical()

@@ -127,7 +127,7 @@ class OwnRecords(LoginCase):
             self.assertEqual(login(node, name, password), code, name)
         self.user("suspend", master)
         self.assertEqual(login(node, f"{other}*{master}", "master"), SUSPENDED)
-        uses = re.findall("a master user logged in (.*)", node.log.read_text())
+        uses = node.await_logged("a master user logged in (.*)", times=2, is_restarted=True)
         self.assertEqual(uses, [f'client=127.0.0.1 protocol="IMAP" master={master} account={user}'] * 2)
 
     def test_a_masters_sessions_end_when_its_own_would(self):
@@ -174,8 +174,8 @@ class OwnRecords(LoginCase):
         self.assertEqual([attempt(*it, PASSWORD) for it in owners], ["OK", "OK", LATER])
         at_one = in_parallel(lambda guess: attempt("127.0.0.2", None, 44, guess), range(12))
         self.assertEqual(at_one.count(WRONG), 10)
+        node.await_logged(r"login failed.*192\.0\.2\.1", is_restarted=True)
         log = node.log.read_text()
-        self.assertRegex(log, r"login failed.*192\.0\.2\.1")
         self.assertNotIn("192.0.3.", log)
 
 
@@ -328,7 +328,7 @@ class Authorities(LoginCase):
         self.assertEqual(submit("XOAUTH2", f"user={ANN}\1auth=Bearer {key.token(ANN)}\1\1"), 235)
         self.assertEqual(submit("OAUTHBEARER", f"n,,\1auth=Bearer {key.token(ANN, exp=1)}\1\1", "\1"), 535)
         self.assertEqual([submit("LOGIN", ANN, it) for it in ("ann's", "guess")], [235, 535])
-        self.assertRegex(nodes[0].log.read_text(), r"an SMTP login failed client=127\.0\.0\.7")
+        nodes[0].await_logged(r"an SMTP login failed client=127\.0\.0\.7", is_restarted=True)
         slapd.kill()
         self.assertEqual(submit("LOGIN", ANN, "ann's"), 454)
         slapd.start()

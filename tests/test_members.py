@@ -4,6 +4,7 @@ import json
 import subprocess
 import time
 import tomllib
+from functools import partial
 from pathlib import Path
 
 from harness import mail
@@ -147,7 +148,7 @@ class ForgottenNumber(ClusterCase):
         return informed, others[0]
 
     def test_no_node_number_is_used_again_after_an_unseen_restore(self):
-        _, asked = self.forget_a_number(Etcd.copy_files, Etcd.put_files_back)
+        _, asked = self.forget_a_number(Etcd.copy_files, partial(Etcd.put_files_back, is_hidden=True))
         self.assertNotIn(self.add(asked), (4, self.used))
 
     def test_a_node_without_etcd_is_asked_for_its_highest_number(self):

@@ -5,6 +5,7 @@ import time
 from pathlib import Path
 
 from harness.case import ClusterCase, FaultCase
+from harness.cluster import await_logged
 from harness.disk import LOG_BYTES
 from harness.load import Load
 from harness.system import wait_until
@@ -72,7 +73,7 @@ class UnderLoad(Moves, FaultCase):
             self.await_move(leaving, joining)
             self.await_removal(leaving)
             self.run_load(1)
-        self.assertIn("is being seeded", "".join(node.logged() for node in self.cluster.nodes))
+        await_logged(self.cluster.nodes, "is being seeded")
         self.check_history()
 
     def test_a_move_outlives_each_party_and_waits_for_a_disk_that_lies(self):

@@ -22,6 +22,14 @@ class Hung(NodeDisksCase):
         self.addCleanup(self.disk.process.send_signal, signal.SIGCONT)
         self.disk.process.send_signal(signal.SIGSTOP)
 
+    def test_nothing_is_written_to_its_mount_point_if_it_is_unmounted_amid_a_look(self) -> None:
+        self.freeze()
+        wait_until(lambda: "disk 3: it does not answer" in self.node.logged(), "a look to hang")
+        bare = self.unmount("disk3")
+        self.disk.process.send_signal(signal.SIGCONT)
+        self.node.await_logged("disk 3: .* is not the disk that was there before")
+        self.assertEqual(list(bare.iterdir()), [])
+
     def test_the_node_starts_and_serves_from_its_other_disks(self) -> None:
         self.node.kill()
         self.freeze()
@@ -159,7 +167,7 @@ class UnreadAtStart(NodeDisksCase):
         system.lie("read_error", "disks-*")
         self.launch()
         self.assertEqual(self.node.process.wait(30), 1)
-        self.assertIn("It lists this node's disks", self.node.logged())
+        self.node.await_logged("It lists this node's disks")
         system.heal()
         system.lie("read_error", "disks-*", limit=2)
         self.node.start()

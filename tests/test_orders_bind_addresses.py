@@ -1,12 +1,12 @@
 """An order that a forcing has undone binds its address, wherever and however the account comes back."""
 
-import shutil
 
+from harness import forcing
 from harness.accounts import AccountSteps
 from harness.archive import ArchiveCase, moment
 from harness.case import ClusterCase
 from harness.cluster import PASSWORD, address
-from harness.system import in_parallel, wait_until
+from harness.system import wait_until
 from test_put_back import SetAsideCase
 
 NEW_PASSWORD = "a-later-secret"
@@ -54,18 +54,14 @@ class MovedBack(AccountSteps, ClusterCase):
         self.order("database grow", "--to", 2)
         changed, bystander, *_ = (it for it in map(address, range(USERS)) if cluster.database_of(it) == 1)
         self.order("user passwd", changed, "--password", NEW_PASSWORD)
-        in_parallel(lambda node: node.kill(), cluster.nodes)
-        for node in cluster.nodes:
-            node.empty_stand_in()
+
+        def put_back() -> None:
             for database in databases:
-                shutil.rmtree(node.data / f"db{database}")
-            if 0 in databases:
-                (old[node] / "db0").rename(node.data / "db0")
-        in_parallel(lambda node: node.start(), cluster.nodes)
+                forcing.put_copies_back(cluster.nodes, database, old if database == 0 else {})
+
+        forcing.take_back(cluster.nodes, put_back)
         for database in databases:
-            force = ("database force-activate", database)
-            wait_until(lambda force=force: "Answering" in cluster.command(*force).stdout, cluster.summary)
-            self.order(*force, "--accept-data-loss")
+            forcing.force(cluster, database)
         wait_until(lambda: changed in cluster.command("user list").stdout, "the account to be back")
         cluster.wait_healthy()
         self.assertEqual(self.login_result(changed), "UNAVAILABLE")

@@ -1,5 +1,6 @@
 """An order is applied only once etcd or a majority of the nodes has saved it, and a forcing reads both."""
 
+from harness import forcing
 from harness.accounts import AccountSteps
 from harness.case import ClusterCase
 from harness.cluster import Node, address
@@ -35,9 +36,7 @@ class HangingEtcd(AccountSteps, ClusterCase):
     def force_on(self, nodes: list[Node]) -> None:
         self.etcd.resume()
         in_parallel(lambda node: node.start(), nodes)
-        force = ("database force-activate", 0)
-        wait_until(lambda: "Answering" in self.cluster.command(*force).stdout, "it to wait")
-        self.order(*force, "--accept-data-loss")
+        forcing.force(self.cluster, 0)
 
 
 class WhileEtcdHangs(HangingEtcd):

@@ -2,6 +2,7 @@
 
 import functools
 import os
+import re
 
 from harness import mail
 from harness.block import IMAGE, BlockDisks, device_bytes, extents_of, own_mounts, run
@@ -36,7 +37,7 @@ class OnOneFileSystem(ClusterCase):
     def assert_says(self, read_path, words):
         paths = [node.get("read_path") for node in self.node.status()["nodes"]]
         self.assertEqual(paths, [read_path] * 3)
-        self.assertEqual(self.node.logged().count(words), 1)
+        self.assertEqual(len(self.node.await_logged(re.escape(words))), 1)
         self.assertIn(words, self.cluster.command("status").stdout)
 
 

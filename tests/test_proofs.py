@@ -1,5 +1,9 @@
 """A fault that never strikes fails its test."""
 
+import contextlib
+import io
+import threading
+
 from harness import mail, proofs
 from harness.case import ClusterCase
 from harness.cluster import address
@@ -31,6 +35,33 @@ class Proofs(ClusterCase):
         self.cluster.destroy()
         self.assert_unproven(r"""\["script [^"]* on node 2"\]""")
         proofs.forget_all()
+
+    def test_healing_waits_for_a_lie_that_strikes_late(self):
+        disk = Disk(self.folder / "mounted", self.folder / "backing", self.folder / "disk.log")
+        self.addCleanup(disk.close)
+        disk.lie("drop")
+        writer = threading.Timer(0.5, (disk.mount_point / "file").write_bytes, [b"text"])
+        writer.start()
+        self.addCleanup(writer.join)
+        disk.heal()
+        proofs.assert_all_struck()
+
+    def test_so_do_clearing_and_killing(self):
+        self.start(databases=1, users=1, faulty_disks=True).wait_healthy()
+        first, _, liar = self.cluster.nodes
+        for end in (lambda: liar.fault("clear"), liar.kill):
+            liar.fault("rates", rates={"drop": 1.0}, files=["log"])
+            sender = threading.Timer(0.5, first.lmtp().deliver, [address(0), mail.message("dropped")])
+            sender.start()
+            end()
+            sender.join()
+            proofs.assert_all_struck()
+
+    def test_a_time_near_its_limit_is_printed(self):
+        with contextlib.redirect_stdout(io.StringIO()) as printed:
+            for seconds in (2.0, 2.2):
+                self.assertLess(seconds, 3)
+        self.assertRegex(printed.getvalue(), r"\Athin margin: test_proofs.py:\d+ used 2.20 of 3.00\n\Z")
 
     def test_one_fault_proves_its_group_and_no_other(self):
         with proofs.any_of():

@@ -3,7 +3,7 @@
 import contextlib
 import json
 
-from harness import mail
+from harness import forcing, mail
 from harness.case import ClusterCase
 from harness.cluster import Node, address
 from harness.disk import LOG_BYTES, PAGE_BYTES, Pages, holding
@@ -50,16 +50,8 @@ class SetAsideCase(Moves, ClusterCase):
         work()
         if lets_it_settle:
             self.cluster.wait_healthy()
-        forgetful = self.nodes_that_forget()
-        for node in forgetful:
-            node.kill()
-            node.empty_stand_in()
-        for node in others:
-            node.replace_disk(before[node])
-        in_parallel(lambda node: node.start(), [it for it in forgetful if it != witness])
-        force = ("database force-activate", 0)
-        wait_until(lambda: "Answering" in self.cluster.command(*force).stdout, "it to wait")
-        self.succeed(*force, "--accept-data-loss")
+        forcing.take_back(self.nodes_that_forget(), lambda: forcing.put_disks_back(before), absent=[witness])
+        forcing.force(self.cluster, 0)
         witness.start()
         wait_until(lambda: list(witness.data.glob("set-aside/*-diverged")), "it to be set aside")
         self.cluster.wait_healthy()
@@ -117,9 +109,7 @@ class PutBack(SetAsideCase):
         for node in others:
             node.replace_disk(before[node])
             node.start()
-        force = ("database force-activate", 0)
-        wait_until(lambda: "Answering" in self.cluster.command(*force).stdout, "it to wait")
-        self.succeed(*force, "--accept-data-loss")
+        forcing.force(self.cluster, 0)
         witness.start()
         wait_until(lambda: list(witness.data.glob("set-aside/*-diverged")), "it to be set aside")
         self.cluster.wait_healthy()

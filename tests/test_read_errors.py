@@ -45,6 +45,9 @@ class AfterARestart(ClusterCase):
         self.behind.start()
         wait_until(lambda: len(log.read_bytes().rstrip(b"\0")) > len(before), "the log to grow")
         self.assertTrue(log.read_bytes().startswith(before), "committed log was overwritten")
+        # The writer reads no log, so the errors may strike only when the new record is read back.
+        self.disk.await_count("read_error", READ_ATTEMPTS)
+        self.assertTrue(log.read_bytes().startswith(before), "committed log was overwritten after the errors")
         self.disk.heal()
         self.assert_mail_is_kept()
 
@@ -72,7 +75,7 @@ class AtAnEarlierStart(ClusterCase):
         disks[holder].lie("read_error", "*")
         holder.start()
         wait_until(lambda: "cannot open this copy" in holder.logged(), "the errors to show")
-        self.assertRegex(holder.logged(), "cannot read .*/owner")
+        holder.await_logged("cannot read .*/owner")
         disks[holder].heal()
         self.cluster.wait_healthy()
 

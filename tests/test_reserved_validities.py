@@ -80,7 +80,7 @@ class Reservations(AccountSteps, ClusterCase):
         wait_until(lambda: all(node.answers() for node in self.cluster.nodes), "the nodes")
         # They look four times a second at what they know of etcd.
         time.sleep(1)
-        self.etcd.put_files_back(backup)
+        self.etcd.put_files_back(backup, is_hidden=False)
         self.assert_a_rename_outranks_it()
 
     def test_so_it_does_if_that_holder_had_migrated_values_far_ahead_of_the_clock(self) -> None:

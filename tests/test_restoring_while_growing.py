@@ -1,11 +1,14 @@
 """Restores and forcings on either side of a growth."""
 
-import shutil
+import tempfile
+from pathlib import Path
 
+from harness import forcing
 from harness.archive import moment
+from harness.cluster import Node, await_logged, kill_together
 from harness.metered_bucket import MeteredBucket
 from harness.restoring_fleet import RestoringFleet
-from harness.system import in_parallel, wait_until
+from harness.system import in_parallel
 from test_growth import Growing
 
 
@@ -15,7 +18,7 @@ class Restores(Growing):
 
     def test_so_has_one_to_a_time_that_the_archive_had_not_reached(self):
         fleet = self.grow_between_plan_and_restore("--at", "2100-01-01T00:00:00Z", "--accept-data-loss")
-        self.assertIn("complete only up to", "".join(node.log.read_text() for node in fleet.nodes))
+        await_logged(fleet.nodes, "complete only up to", is_restarted=True)
 
     def grow_between_plan_and_restore(self, *options):
         self.start(databases=1, users=8)
@@ -46,33 +49,15 @@ class Restores(Growing):
 
     def force(self, database):
         """All three of its copies forget their last mail."""
-        cluster, name = self.cluster, f"db{database}"
+        cluster = self.cluster
         self.flush()
-        for node in cluster.nodes:
-            node.kill()
-        for node in cluster.nodes:
-            shutil.copytree(node.data / name, self.folder / f"old{node.id}")
-            (self.folder / f"old{node.id}/ring").unlink(missing_ok=True)
-            node.start()
+        kill_together(cluster.nodes)
+        before = {node: node.copy_disk(Path(tempfile.mkdtemp(dir=self.folder), "data")) for node in cluster.nodes}
+        in_parallel(Node.start, cluster.nodes)
         cluster.wait_healthy()
         self.deliver(self.users())
-        for node in cluster.nodes:
-            node.kill()
-        for node in cluster.nodes:
-            node.empty_stand_in()
-            shutil.rmtree(node.data / name)
-            (self.folder / f"old{node.id}").rename(node.data / name)
-            node.start()
-        force = ("database force-activate", database)
-        wait_until(lambda: "Answering" in cluster.command(*force).stdout, "it to wait")
-
-        def is_forced():
-            """The last node to start begins the activation again, and the database waits only once that has failed."""
-            result = cluster.command(*force, "--accept-data-loss")
-            self.assertTrue(result.returncode == 0 or "is activating" in result.stderr, result.stderr)
-            return result.returncode == 0
-
-        wait_until(is_forced, "the forcing")
+        forcing.take_back(cluster.nodes, lambda: forcing.put_copies_back(cluster.nodes, database, before))
+        forcing.force(cluster, database)
         cluster.wait_healthy()
         self.succeed("database confirm-accounts", "--all")
         self.flush()

@@ -16,7 +16,7 @@ from unittest import mock
 from harness.system import is_running, wait_until
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "scripts"))
-from suite import changes, classes, cli, memory_disk, times  # noqa: E402
+from suite import changes, classes, cli, log_assertions, memory_disk, times, users  # noqa: E402
 from suite.jobs import ROOT, Job, Kind, Usage  # noqa: E402
 from suite.plan import Plan  # noqa: E402
 from suite.schedule import Limits, Schedule, Spare  # noqa: E402
@@ -161,6 +161,33 @@ class Changes(unittest.TestCase):
         ):
             self.assertEqual(changes.changed_among(names, MODULE_WITH_A_FAILOVER, now), wanted, now)
         self.assertEqual(changes.changed_among(names, "", MODULE_WITH_A_FAILOVER), names)
+
+    def test_a_change_to_the_harness_counts_for_the_tests_that_reach_it(self):
+        before = {
+            "harness.node": "class Node:\n def kill(self): signal(9)\n def pause(self): signal(19)\nPORT = 1",
+            "harness.case": "from .node import PORT\nclass Base:\n def setUp(self): listen(PORT)",
+            "test_it": "from harness.case import Base\nclass Case(Base):\n def crash(self): node.kill()\n"
+            " def test_kill(self): self.crash()\n def test_pause(self): node.pause()",
+            "test_apart": "class Case:\n def test_kill(self): process.kill()",
+        }
+        kill, pause, _ = tests = ["test_it.Case.test_kill", "test_it.Case.test_pause", "test_apart.Case.test_kill"]
+        for old, new, wanted in (("(9)", "(15)", [kill]), ("= 1", "= 2", [kill, pause]), ("= 1", "= 1  # Free.", [])):
+            now = before | {"harness.node": before["harness.node"].replace(old, new)}
+            self.assertEqual(users.users_of_changes(tests, before, now), wanted, new)
+
+
+class LogAssertions(unittest.TestCase):
+    def test_a_line_may_be_awaited_or_denied_but_not_asserted(self):
+        for code, is_refused in (
+            ("self.assertIn('up', node.logged())", True),
+            ("log = node.log.read_text(); self.assertRegex(log, 'up')", True),
+            ("self.assertEqual(node.logged().count('up'), 2)", True),
+            ("self.assertEqual(len(node.await_logged('up', 2)), 2)", False),
+            ("self.assertNotIn('down', node.logged())", False),
+            ("self.assertEqual(node.logged().count('down'), 0)", False),
+            ("self.assertTrue(node.answers(), node.logged())", False),
+        ):
+            self.assertEqual(bool(list(log_assertions.lines_in(f"def test(self): {code}"))), is_refused, code)
 
 
 class Running(unittest.TestCase):

@@ -139,7 +139,7 @@ class MapAndRoot(LyingCase):
         Pages(active, 0).put(writes.old)
         active.start()
         self.recover()
-        self.assertRegex(active.logged(), f"db0/{pattern[:3]}.* is damaged")
+        active.await_logged(f"db0/{pattern[:3]}.* is damaged")
         self.await_scrub()
         self.await_repair(writes, active)
         self.check_history(served_by=active)
@@ -158,7 +158,7 @@ class MapAndRoot(LyingCase):
             self.spoil(node, "root")
         self.await_scrub()
         for node in self.cluster.nodes:
-            self.assertRegex(node.logged(), "db0/map.* is damaged")
+            node.await_logged("db0/map.* is damaged")
         self.load.excuse(*self.cluster.nodes)
         for node in self.cluster.nodes:
             node.kill()

@@ -6,7 +6,7 @@ import smtplib
 from pathlib import Path
 from urllib.parse import quote
 
-from harness import mail
+from harness import forcing, mail
 from harness.case import ClusterCase
 from harness.cluster import CANDOR, PASSWORD
 from harness.postfix import Postfix
@@ -149,15 +149,8 @@ class Forcing(WithPostfix, SetAsideCase):
         # The coordinator then knows of an epoch that the old files lack, so the database waits.
         self.cluster.switch_over(0, next(it for it in self.cluster.nodes if 0 not in self.cluster.active_on(it)))
         self.cluster.wait_healthy()
-        for node in self.cluster.nodes:
-            node.kill()
-            node.empty_stand_in()
-        for node, old in before.items():
-            shutil.rmtree(node.data / "db0")
-            shutil.copytree(old / "db0", node.data / "db0")
-        in_parallel(lambda node: node.start(), self.cluster.nodes)
-        force = ("database force-activate", 0, "--accept-data-loss")
-        wait_until(lambda: self.cluster.command(*force).returncode == 0, "the forcing")
+        forcing.take_back(self.cluster.nodes, lambda: forcing.put_copies_back(self.cluster.nodes, 0, before))
+        forcing.force(self.cluster, 0)
         self.start_postfix()
         return kept
 

@@ -70,4 +70,4 @@ class StandInOutages(Moves, ClusterCase):
             return broken.id not in record(self.etcd)["stand_ins"]
 
         wait_until(is_replaced_after_a_delivery, "another stand-in", 30)
-        self.assertIn("cannot use its files in stand-in/", broken.logged())
+        broken.await_logged("cannot use its files in stand-in/")

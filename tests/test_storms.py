@@ -111,7 +111,7 @@ class RandomLies(LyingCase):
             liar.kill()
             liar.start()
             self.recover()
-        self.assertRegex(liar.log.read_text(), r"db\d/log is damaged")
+        liar.await_logged(r"db\d/log is damaged", is_restarted=True)
         self.await_scrub()
         self.check_history()
 

@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 from harness import mail
 from harness.case import ClusterCase
-from harness.cluster import Node, address
+from harness.cluster import Node, address, await_logged
 from harness.fuse import Disks
 from harness.system import in_parallel, wait_until
 
@@ -124,7 +124,7 @@ class TwinErrors(ClusterCase):
         self.cluster.wait_healthy()
         bodies = self.cluster.living().imap(USER).bodies().values()
         self.assertEqual(list(map(mail.without_trace, bodies)), messages)
-        self.assertTrue(any("twin has supplied 2 records" in it.logged() for it in self.nodes))
+        await_logged(self.nodes, "twin has supplied 2 records")
 
     def test_twins_that_stay_unreadable_are_kept_and_waited_for(self) -> None:
         self.overwrite_logs("twin")

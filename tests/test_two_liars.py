@@ -215,7 +215,7 @@ class TwoLiars(ClusterCase):
         for node in self.cluster.nodes:
             self.break_files(node, "stand-in")
         self.forget_on_all_three()
-        self.assertIn("cannot use its files in stand-in/", self.active.logged())
+        self.active.await_logged("cannot use its files in stand-in/")
         self.assert_waits()
 
     def test_another_node_keeps_the_mail_if_the_actives_can_save_nothing_outside_its_copy(self):

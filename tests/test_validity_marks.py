@@ -2,8 +2,8 @@
 
 import contextlib
 import re
-import shutil
 
+from harness import forcing
 from harness.accounts import AccountSteps, maildir
 from harness.archive import ArchiveCase, moment
 from harness.case import ClusterCase
@@ -71,16 +71,8 @@ class Forced(Steps, Migrations):
         # The record then names an epoch that the old copies lack, so the database waits.
         cluster.switch_over(0, others[0])
         cluster.wait_healthy()
-        for node in cluster.nodes:
-            node.kill()
-            node.empty_stand_in()
-        for node in cluster.nodes:
-            shutil.rmtree(node.data / "db0")
-        for node in others:
-            shutil.copytree(before[node] / "db0", node.data / "db0")
-        in_parallel(lambda node: node.start(), cluster.nodes)
-        wait_until(lambda: "Answering" in cluster.command("database force-activate", 0).stdout, "it to wait")
-        self.order("database force-activate", 0, "--accept-data-loss")
+        forcing.take_back(cluster.nodes, lambda: forcing.put_copies_back(cluster.nodes, 0, before))
+        forcing.force(cluster, 0)
         cluster.wait_healthy()
 
 

@@ -76,8 +76,7 @@ class Vouching(Moves, ClusterCase):
         self.deliver(active, "second")
         for node in (active, *spares):
             node.kill()
-        self.etcd.put_files_back(backup)
-        self.etcd.hide_restore()
+        self.etcd.put_files_back(backup, is_hidden=True)
         return active, passives, spares
 
     def test_a_lone_active_rebuilds_after_a_restart_of_etcd_and_keeps_its_uid_validity(self):
@@ -162,8 +161,7 @@ class Vouching(Moves, ClusterCase):
         holder.kill()
         emptied.kill()
         emptied.replace_disk()
-        self.etcd.put_files_back(backup)
-        self.etcd.hide_restore()
+        self.etcd.put_files_back(backup, is_hidden=True)
         deposed.resume()
         emptied.start()
         self.assert_waits(deposed, "Too few nodes can confirm")

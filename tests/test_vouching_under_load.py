@@ -36,9 +36,8 @@ class UnseenRestore(Upsets, Moves, FaultCase):
 
     def put_back(self, backup):
         self.note("etcd goes back")
-        self.etcd.put_files_back(backup)
+        self.etcd.put_files_back(backup, is_hidden=True)
         self.etcd.write_as_another_user(MASKING_WRITES)
-        self.etcd.hide_restore()
 
     def test_replaced_copies_serve_nothing_old_while_those_who_know_are_down(self):
         for _ in range(ROUNDS):

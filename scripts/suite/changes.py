@@ -1,10 +1,11 @@
-"""Finds the black-box tests that are new or changed since a commit."""
+"""Finds the black-box tests that are new or changed since a commit, or that use changed code."""
 
 import ast
 import subprocess
 from collections.abc import Iterable
 
 from .jobs import ROOT, TESTS
+from .users import users_of_changes
 
 
 def git(*arguments: str) -> subprocess.CompletedProcess[str]:
@@ -37,9 +38,10 @@ def changed_among(names: Iterable[str], before: str, now: str) -> list[str]:
 
 def changed_since(commit: str, names: list[str]) -> list[str]:
     """Work that is not committed counts too."""
-    found = []
-    for module in sorted({name.partition(".")[0] for name in names}):
-        before, now = git("show", f"{commit}:tests/{module}.py").stdout, (TESTS / f"{module}.py").read_text()
-        if before != now:
-            found += changed_among((name for name in names if name.startswith(f"{module}.")), before, now)
-    return found
+    paths = {".".join(it.relative_to(TESTS).with_suffix("").parts): it for it in TESTS.rglob("*.py")}
+    before = {module: git("show", f"{commit}:{path.relative_to(ROOT)}").stdout for module, path in paths.items()}
+    now = {module: path.read_text() for module, path in paths.items()}
+    found = set(users_of_changes(names, before, now))
+    for module in (it for it in now if before[it] != now[it]):
+        found.update(changed_among((it for it in names if it.startswith(f"{module}.")), before[module], now[module]))
+    return [name for name in names if name in found]

@@ -24,10 +24,11 @@ def run(jobs: Sequence[Job], limits: Limits, record_to: Path | None = None, is_w
     for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
         signal.signal(number, lambda *_: stopping.set())
     root = Path(tempfile.mkdtemp(prefix="candor-tests-"))
-    schedule, chronicle, results = Schedule(jobs, limits), machine.Chronicle(), []
+    schedule, chronicle, results, margins = Schedule(jobs, limits), machine.Chronicle(), [], []
     for result in execute(schedule, root, stopping, chronicle):
         print(report.outcome(result), flush=True)
         results.append(result)
+        margins += report.thin_margins(result)
 
     unfinished = len(schedule.waiting) + len(schedule.running)
     tests = [result for result in results if result.job.kind is not Kind.STEP]
@@ -47,6 +48,8 @@ def run(jobs: Sequence[Job], limits: Limits, record_to: Path | None = None, is_w
         print(report.where_the_time_went(results))
     if len(results) >= report.LEAST_JOBS_TO_RANK:
         print(report.minute_by_minute(results, chronicle.moments, machine.cores()))
+    if margins:
+        print("\n".join(["", *sorted(margins)]))
     print(report.verdict(results, unfinished))
     return 0 if has_passed else 1
 

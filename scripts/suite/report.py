@@ -111,6 +111,12 @@ def cause(result: Result) -> list[str]:
     return telling_lines(logged)[-CAUSE_LINES:]
 
 
+def thin_margins(result: Result) -> list[str]:
+    """The limits of which a passing test used most: see tests/harness/margins.py."""
+    lines = read_log(result.folder, OUTPUT).splitlines() if result.passed and result.job.is_black_box else []
+    return [f"{line} in {result.job.name}" for line in lines if line.startswith("thin margin: ")]
+
+
 def verdict(results: Sequence[Result], unfinished: int) -> str:
     """A step counts only if it fails, and so does each job that did not get to its end."""
     lines = []

@@ -126,6 +126,7 @@ class BlockDisk(Disk):
         backing.mkdir(parents=True, exist_ok=True)
         make_image(backing / IMAGE, file_system)
         super().__init__(backing.with_name(f"{backing.name}-device"), backing, log, seed)
+        self.reached_at = data
 
     def mount(self):
         with self.lock:

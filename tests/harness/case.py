@@ -10,7 +10,7 @@ from collections import Counter
 from pathlib import Path
 from unittest import mock
 
-from . import checker, history, proofs, small_disks
+from . import checker, history, margins, proofs, small_disks
 from .cluster import Cluster
 from .etcd import Etcd
 from .load import Load
@@ -34,6 +34,14 @@ class ClusterCase(unittest.TestCase):
         proofs.forget_all()
         self.addCleanup(proofs.assert_all_struck)
         self.addCleanup(self.keep_only_logs)
+
+    def assertLess(self, value, limit, msg=None):
+        super().assertLess(value, limit, msg)
+        margins.note(value, limit)
+
+    def assertLessEqual(self, value, limit, msg=None):
+        super().assertLessEqual(value, limit, msg)
+        margins.note(value, limit)
 
     def keep_only_logs(self):
         for pattern in ("cluster/node*/data", "drill/*/node*/data", "old-disk", "etcd", "etcd-host?"):

@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -17,6 +18,8 @@ from .system import ProcessId, claim_ports, is_running, process_state, wait_unti
 
 CANDOR = os.environ.get("CANDOR") or str(Path(__file__).parents[2] / "target/release/candor")
 PASSWORD = "correct-horse"
+# For a line about something that has already happened.
+LOG_SECONDS = 10
 
 
 def address(number):
@@ -88,6 +91,8 @@ class Node:
     def fault(self, action, **fields):
         if faults := proofs.faults_ordered_by(action, fields):
             proofs.note(self, f"{action} {fields} on node {self.id}", faults, self.faults_struck())
+        elif action == "clear":
+            proofs.await_before_ending(lambda order: order.injector is self)
         self.admin("POST", "/v1/faults", {"action": action, **fields})
 
     def faults_struck(self):
@@ -103,6 +108,14 @@ class Node:
         """Until each fault that was ordered for this node has struck."""
         wait_until(lambda: self.prove_faults() or not proofs.is_awaited(self), f"the faults of node {self.id} to strike")
 
+    def lies_under(self, node):
+        return node is self
+
+    def await_faults_before_death(self):
+        """The faults that were ordered for this node or its disks need it alive. A paused node can meet none."""
+        if process_state(self.pid)[0] not in "TZX":
+            proofs.await_before_ending(lambda order: order.injector.lies_under(self))
+
     def ledger(self):
         """What the faulty block layer did, and what of it is still wrong on the disk."""
         return self.admin("GET", "/v1/faults?list=1")
@@ -113,6 +126,10 @@ class Node:
     def logged(self):
         logs = (self.data.parent / "log", self.log)
         return "".join(log.read_text() for log in logs if log.exists())
+
+    def await_logged(self, pattern, times=1, is_restarted=False):
+        """See `await_logged`, below."""
+        return await_logged([self], pattern, times, is_restarted)
 
     def answers(self):
         try:
@@ -127,6 +144,10 @@ class Node:
         os.kill(self.pid, number)
 
     def kill(self):
+        self.await_faults_before_death()
+        self.kill_at_once()
+
+    def kill_at_once(self):
         self.signal(signal.SIGKILL)
         self.await_death()
 
@@ -183,6 +204,28 @@ class Node:
         return {path.relative_to(self.data): path for path in found}
 
 
+def kill_together(nodes):
+    """All are paused first, so that none outlives another and begins a failover."""
+    nodes = list(nodes)
+    for step in (Node.await_faults_before_death, Node.pause, Node.kill_at_once):
+        for node in nodes:
+            step(node)
+
+
+def await_logged(nodes, pattern, times=1, is_restarted=False):
+    """Returns all matches in the nodes' logs, once there are so many. A line can come after the reply that it explains.
+
+    With `is_restarted`, only the processes that `Node.start` has started count.
+    """
+    nodes = list(nodes)
+
+    def matches():
+        found = re.findall(pattern, "".join(it.log.read_text() if is_restarted else it.logged() for it in nodes))
+        return found if len(found) >= times else None
+
+    return wait_until(matches, f"{times} of {pattern!r} in the logs of nodes {[it.id for it in nodes]}", LOG_SECONDS)
+
+
 class Cluster:
     def __init__(self, folder, **options):
         self.folder = folder
@@ -222,7 +265,7 @@ class Cluster:
     def destroy(self):
         for node in self.nodes:
             if is_running(node.pid):
-                node.kill()
+                node.kill_at_once()
         if self.process and self.process.poll() is None:
             self.stop()
 

@@ -148,11 +148,14 @@ class Etcd:
         self.start()
         return backup
 
-    def put_files_back(self, backup):
+    def put_files_back(self, backup, *, is_hidden):
+        """A node that has saved a later revision notices this, so chance would decide unless the restore is hidden."""
         self.kill()
         shutil.rmtree(self.data)
         shutil.copytree(backup, self.data)
         self.start()
+        if is_hidden:
+            self.hide_restore()
 
     def wipe(self):
         """Starts again with nothing."""

@@ -41,7 +41,7 @@ COPIES = "db*/*"
 
 class Disk:
     def __init__(self, mount_point, backing, log, seed=0, buffered=False):
-        self.mount_point = mount_point
+        self.mount_point = self.reached_at = mount_point
         self.backing = backing
         self.log = log
         mount_point.mkdir(parents=True, exist_ok=True)
@@ -88,8 +88,19 @@ class Disk:
         self.request("lie", fault=fault, files=files, rate=rate, **options)
 
     def heal(self, fault=None):
-        """Ends one fault, or all. Held requests and late writes go on, and damage stays."""
+        """Ends one fault, or all, once they have struck. Held requests and late writes go on, and damage stays."""
+        proofs.await_before_ending(lambda order: order.injector is self and fault in (None, *order.counts_before))
+        self.heal_at_once(fault)
+
+    def heal_at_once(self, fault=None):
         self.request("heal", fault=fault)
+
+    def prove_faults(self):
+        self.ledger()
+
+    def lies_under(self, node):
+        """Whether it is mounted on the node's data folder or on one of the node's disks, maybe through a link."""
+        return self.reached_at.is_relative_to(node.data)
 
     def rot(self, files=COPIES, bits=1):
         """Flips bits at rest, in each of the files."""
@@ -170,6 +181,8 @@ class Disks:
         A sync takes no time here, so for the last moment none completes, as if it were under way.
         """
         disks = [self[node] for node in nodes]
+        for node in nodes:
+            node.await_faults_before_death()
         before = sum(disk.count("power_loss") for disk in disks)
         for disk in disks:
             # An idle node has no sync to hold up.
@@ -192,7 +205,7 @@ class Disks:
         """Destroys the cluster too, since its nodes have to end before their disks do."""
         try:
             for disk in self:
-                disk.heal()
+                disk.heal_at_once()
             self.cluster.destroy()
         finally:
             for disk in self:

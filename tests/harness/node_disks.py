@@ -46,6 +46,7 @@ class NodeDisksCase(ClusterCase):
         self.mounted.append(Disk(base / "mount" if is_linked else path, base / "backing", base.with_suffix(".log")))
         if is_linked:
             point(path, base / "mount")
+            self.mounted[-1].reached_at = path
         return self.mounted[-1]
 
     def unmount(self, name: str = "") -> Path:
@@ -56,7 +57,7 @@ class NodeDisksCase(ClusterCase):
 
     def close_disks(self) -> None:
         for disk in self.mounted:
-            disk.heal()
+            disk.heal_at_once()
         self.cluster.destroy()
         for disk in reversed(self.mounted):
             disk.close()

@@ -1,11 +1,16 @@
 """Fails a test whose disk fault never struck, since such a test has checked nothing.
 
 Each order to a faulty disk is noted here. It is proven once that disk's ledger counts more of its fault.
+Whatever ends a fault first gives it time to strike: `Disk.heal`, a node's "clear", and `Node.kill`.
 """
 
 import contextlib
 import threading
+import time
+from collections.abc import Callable
 from dataclasses import dataclass
+
+PATIENCE_SECONDS = 20
 
 
 @dataclass(frozen=True)
@@ -21,6 +26,8 @@ class Order:
 _unproven: list[Order] = []
 # A group can be proven before its last order is given.
 _proven_groups: set[object] = set()
+# These orders have had their time.
+_ended: list[Order] = []
 _lock = threading.Lock()
 _thread = threading.local()
 
@@ -35,6 +42,26 @@ def note(injector, description, faults, counts):
 def is_awaited(injector):
     with _lock:
         return any(order.injector == injector for order in _unproven)
+
+
+def await_before_ending(is_ending: Callable[[Order], bool]) -> None:
+    """Gives those orders time to strike. It fails no test: the verdict comes at the test's end.
+
+    A group is waited for only when its last order ends.
+    """
+    with _lock:
+        live = [order for order in _unproven if not any(order is it for it in _ended)]
+        ending = [order for order in live if is_ending(order)]
+        _ended.extend(ending)
+        going_on = {getattr(_thread, "group", None), *(order.group for order in live if not is_ending(order))}
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    while awaited := [order for order in ending if order.group not in going_on | _proven_groups]:
+        if time.monotonic() > deadline:
+            return print(f"waited in vain for {[order.description for order in awaited]}")
+        for injector in {order.injector for order in awaited}:
+            injector.prove_faults()
+        if any(order.group not in _proven_groups for order in awaited):
+            time.sleep(0.02)
 
 
 def settle(injector, counts):
@@ -69,6 +96,7 @@ def waived():
 
 def forget_all():
     _unproven.clear()
+    _ended.clear()
 
 
 def assert_all_struck():

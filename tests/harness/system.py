@@ -7,6 +7,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from . import margins
+
 PORTS_PER_BLOCK = 40
 _claims = []
 
@@ -49,11 +51,12 @@ def awaiting_greeting(connection):
 
 def wait_until(condition, what, seconds=60, pause=0.02):
     """Returns the condition's first true value. `what` may be a function, called on failure."""
-    deadline = time.monotonic() + seconds
+    began = time.monotonic()
     while not (value := condition()):
-        if time.monotonic() > deadline:
+        if time.monotonic() > began + seconds:
             raise AssertionError(f"waited {seconds} s for {what() if callable(what) else what}")
         time.sleep(pause)
+    margins.note(min(time.monotonic() - began, float(seconds)), seconds)
     return value
 
 
