@@ -42,7 +42,8 @@ impl Connection {
         Some(self.0.peer_addr().ok()?.as_socket()?.ip().to_canonical())
     }
 
-    /// No sign of life counts that is older than `awake`.
+    /// No sign of life from before this call counts that is older than `awake`. A later one counts
+    /// even if a busy node looks too late to see it fresh.
     pub async fn is_there(&self, effect: Effect, awake: Duration) -> bool {
         let max_silence = match effect {
             Effect::OnlyAdds => MAX_SILENCE_FOR_ADDING,
@@ -50,10 +51,13 @@ impl Connection {
         };
         let asked = Instant::now();
         for look in 0..MAX_LOOKS {
+            let waited = asked.elapsed();
+            let allowed = (max_silence.min(awake.saturating_add(waited)))
+                .max(waited.min(MAX_SILENCE_FOR_ADDING));
             let silence = candor_cluster::silence_of(&*self.0).unwrap_or_default();
             if self.has_hung_up() {
                 return false;
-            } else if silence < max_silence.min(awake.saturating_add(asked.elapsed())) {
+            } else if silence < allowed {
                 return true;
             } else if look == 0 {
                 self.watch();

@@ -14,6 +14,10 @@ pub enum Effect {
     MayUndoLaterWork,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("the request's sender has left, or its token is no longer known to be valid")]
+pub struct NotWanted;
+
 pub trait Requester: Send + Sync {
     /// Whether it still waits for the answer, and still has the right to ask.
     fn still_wants(&self, effect: Effect) -> BoxFuture<'_, bool>;

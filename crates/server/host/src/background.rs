@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use candor_replica::{Input, NotedCommit, PATROL, Seen, Watched};
 
+use crate::commit_notes::CommitNotes;
 use crate::copies::Copies;
 use crate::copy::Work;
 use crate::lifecycle::Lifecycle;
@@ -58,7 +59,8 @@ pub(crate) async fn look_for_restores(node_state: Arc<NodeState>) {
 }
 
 /// With these notes, even three disks that roll back together are noticed, but for the last seconds.
-pub(crate) async fn note_commits(copies: Arc<Copies>) {
+pub(crate) async fn note_commits(notes: Arc<CommitNotes>) {
+    let copies = &notes.copies;
     let mut noted = BTreeMap::new();
     let mut starts = copies.node.coordinator.fresh_starts();
     let mut is_in_doubt = false;
@@ -73,14 +75,7 @@ pub(crate) async fn note_commits(copies: Arc<Copies>) {
             commits.extend(commit.ok().flatten().filter(is_news).map(|it| (id, it)));
         }
         let is_due = is_in_doubt || commits != noted;
-        if is_due
-            && (copies
-                .node
-                .coordinator
-                .note_commits(copies.node.me(), &commits)
-                .await)
-                .is_ok()
-        {
+        if is_due && notes.note_in_passing(&commits).await {
             (noted, is_in_doubt) = (commits, false);
         }
     }

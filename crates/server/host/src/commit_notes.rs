@@ -50,6 +50,8 @@ struct Batch {
     commits: BTreeMap<DatabaseId, NotedCommit>,
     /// It is dropped unsent if the write fails.
     is_noted: watch::Sender<()>,
+    /// A reply waits for it.
+    is_urgent: bool,
 }
 
 impl CommitNotes {
@@ -108,17 +110,36 @@ impl CommitNotes {
     /// A coordinator that is known to be down is tried all the same, but not waited for.
     async fn note_commit(&self, database: DatabaseId, commit: NotedCommit) -> bool {
         let unix_seconds = self.node.now().unix_seconds;
-        let mut is_noted = {
-            let mut batch = self.next.lock();
-            let highest = batch.commits.entry(database).or_default();
-            *highest = (*highest).max(NotedCommit {
-                unix_seconds,
-                ..commit
-            });
-            batch.is_noted.subscribe()
+        let commit = NotedCommit {
+            unix_seconds,
+            ..commit
         };
-        self.is_wanted.notify_one();
+        let mut is_noted = self.join_batch(&[(database, commit)].into(), true);
         self.node.coordinator.is_reachable() && is_noted.changed().await.is_ok()
+    }
+
+    /// For positions that no reply waits for. Returns whether the coordinator has them.
+    pub(crate) async fn note_in_passing(
+        &self,
+        commits: &BTreeMap<DatabaseId, NotedCommit>,
+    ) -> bool {
+        commits.is_empty() || self.join_batch(commits, false).changed().await.is_ok()
+    }
+
+    /// All notes of a node share one key. A second writer would make the first lose its swap.
+    fn join_batch(
+        &self,
+        commits: &BTreeMap<DatabaseId, NotedCommit>,
+        is_urgent: bool,
+    ) -> watch::Receiver<()> {
+        let mut batch = self.next.lock();
+        for (&database, &commit) in commits {
+            let highest = batch.commits.entry(database).or_default();
+            *highest = (*highest).max(commit);
+        }
+        batch.is_urgent |= is_urgent;
+        self.is_wanted.notify_one();
+        batch.is_noted.subscribe()
     }
 
     pub(crate) fn note_interval(&self) -> Duration {
@@ -152,14 +173,14 @@ pub(crate) async fn keep_writing(notes: Arc<CommitNotes>) {
         match &outcome {
             Ok(()) => batch.is_noted.send_replace(()),
             Err(error) => {
-                if !has_failed {
+                if !has_failed && batch.is_urgent {
                     tracing::warn!(%error, "a database has no third disk, and the coordinator takes no note of its mail");
                 }
                 // Those who have come meanwhile stop waiting too.
                 notes.next.lock().is_noted = Default::default();
             }
         }
-        has_failed = outcome.is_err();
+        has_failed = outcome.is_err() && (has_failed || batch.is_urgent);
         drop(batch);
         if coordinator.is_etcd() || has_failed {
             sleep_until(began + notes.note_interval()).await;

@@ -77,7 +77,7 @@ impl Dispatcher {
             }
             Question::Force(database, loss, floor) if self.copies.contains_key(&database) => {
                 self.steering.obey_force(database, &loss, floor);
-                self.peers.respond(asker, Response::Nothing);
+                self.peers.respond(asker, Response::Echo);
             }
             Question::Witness(database) => self
                 .peers

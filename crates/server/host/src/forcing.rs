@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use candor_cluster::requester::NotWanted;
 use candor_disk::{DatabaseId, Disk};
 use candor_replica::{Input, Loss, NodeId, THREE_DISK_LEVEL};
 use candor_store::{Epoch, Lsn, Position, StoreError};
@@ -23,10 +24,20 @@ const ORDER_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_SETTING_ASIDE_AFTER: Duration = Duration::from_secs(5);
 
 impl Steering {
-    /// Only gives the order. The status shows whether it was carried out.
-    pub async fn force(&self, node: NodeId, database: DatabaseId, loss: &Loss, floor: Epoch) {
-        let order = Question::Force(database, Box::new(loss.clone()), floor);
-        _ = tokio::time::timeout(ORDER_TIMEOUT, self.peers.ask(node, order)).await;
+    /// Gives the order to the copies that have answered, and returns whether any has confirmed it.
+    /// The status shows whether it was carried out.
+    pub async fn force(
+        &self,
+        database: DatabaseId,
+        loss: &Loss,
+        floor: Epoch,
+    ) -> Result<bool, NotWanted> {
+        let order = || Question::Force(database, Box::new(loss.clone()), floor);
+        let answers = self
+            .peers
+            .order(&loss.answering, order, ORDER_TIMEOUT)
+            .await?;
+        Ok(answers.iter().any(|it| matches!(it, Response::Echo)))
     }
 
     /// Where the log that a forcing keeps would end, as that node's waiting copy sees it.

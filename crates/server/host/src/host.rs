@@ -105,7 +105,7 @@ impl Host {
         tokio::spawn(stepping_down::yield_while_cut_off(parts.steering.clone()));
         tokio::spawn(clock::read_other_clocks(peers.clone()));
         tokio::spawn(volume::keep_relocating(disks.clone(), retire_disk_after));
-        tokio::spawn(background::note_commits(copies.clone()));
+        tokio::spawn(background::note_commits(parts.commit_notes.clone()));
         tokio::spawn(commit_notes::keep_writing(parts.commit_notes.clone()));
         tokio::spawn(stand_in::keep_up(parts.stand_ins.clone()));
         tokio::spawn(members::ask_about_removals(peers.clone()));

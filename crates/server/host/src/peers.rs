@@ -7,11 +7,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use candor_cluster::requester::{Effect, is_still_wanted};
+use candor_cluster::requester::{Effect, NotWanted, is_still_wanted};
 use candor_cluster::{Keyring, LinkHandler, Links};
 use candor_disk::DatabaseId;
 use candor_replica::{Chore, ChoreReport, NodeId};
 use candor_router::CALL_TIMEOUT;
+use futures_util::future::join_all;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
@@ -150,10 +151,6 @@ impl Peers {
     /// Ends when the node responds, says that it could not, or its link goes down.
     /// The caller bounds the wait.
     pub(crate) async fn ask(&self, node: NodeId, question: Question) -> Response {
-        let is_order = matches!(question, Question::Force(..) | Question::Disk(..));
-        if is_order && !is_still_wanted(Effect::MayUndoLaterWork).await {
-            return Response::Nothing;
-        }
         let (sender, receiver) = oneshot::channel();
         if node == self.node.me() {
             self.dispatcher().answer(question, Asker::Here(sender));
@@ -168,6 +165,24 @@ impl Peers {
             return Response::Nothing;
         }
         receiver.await.unwrap_or(Response::Nothing)
+    }
+
+    /// Gives an operator's order to all those nodes, or to none if it is no longer wanted. Finding
+    /// that out can take seconds, so the nodes' `patience` begins only afterwards.
+    pub(crate) async fn order(
+        &self,
+        nodes: &[NodeId],
+        order: impl Fn() -> Question,
+        patience: Duration,
+    ) -> Result<Vec<Response>, NotWanted> {
+        if !is_still_wanted(Effect::MayUndoLaterWork).await {
+            return Err(NotWanted);
+        }
+        let give = async |&node: &NodeId| {
+            let answer = tokio::time::timeout(patience, self.ask(node, order())).await;
+            answer.unwrap_or(Response::Nothing)
+        };
+        Ok(join_all(nodes.iter().map(give)).await)
     }
 
     pub(crate) fn respond(&self, asker: Asker, response: Response) {

@@ -20,6 +20,11 @@ pub enum OperationError {
     CannotForce(String),
     #[error("database {0} has not come online; see `candor status`, and try again if it waits")]
     ForceUnfinished(DatabaseId),
+    #[error(
+        "no copy of database {0} has confirmed the order, and it has not come online; see the links \
+         in `candor status`, and try again if it waits"
+    )]
+    ForceUnconfirmed(DatabaseId),
     #[error("the cluster cannot grow: {0}. No database was added")]
     CannotGrow(String),
     #[error("this node has no archive; see [archive] in its configuration")]

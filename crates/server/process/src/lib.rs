@@ -2,6 +2,7 @@
 
 pub mod files;
 mod output;
+pub mod pinned_folder;
 pub mod small_file;
 
 use std::backtrace::{Backtrace, BacktraceStatus};

@@ -12,6 +12,8 @@ use std::time::Duration;
 
 use rustix::fs::{Advice, fadvise};
 
+use crate::pinned_folder::shown;
+
 const READ_TRIES: usize = 5;
 const READ_RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// Only damage makes one longer. Its checksum or its parser then refuses the part that was read.
@@ -31,14 +33,18 @@ static HUNG_READS: Mutex<BTreeMap<PathBuf, Vec<JoinHandle<()>>>> = Mutex::new(BT
 /// kernel's cache, and tries again after an error. An error names the file, and is
 /// [`ErrorKind::TimedOut`] if the disk hangs.
 pub fn read(path: &Path) -> io::Result<Option<Vec<u8>>> {
-    read_within(path, READ_TIMEOUT)
-        .map_err(|it| io::Error::new(it.kind(), format!("cannot read {}: {it}", path.display())))
+    read_within(path, READ_TIMEOUT).map_err(|it| {
+        io::Error::new(
+            it.kind(),
+            format!("cannot read {}: {it}", shown(path).display()),
+        )
+    })
 }
 
 /// If no further thread is to be had, the caller's own waits for the disk, with no deadline.
 fn read_within(path: &Path, timeout: Duration) -> io::Result<Option<Vec<u8>>> {
     let hung_reads = || HUNG_READS.lock().unwrap_or_else(PoisonError::into_inner);
-    let hung = hung_reads().get_mut(path).map_or(0, |threads| {
+    let hung = hung_reads().get_mut(&shown(path)).map_or(0, |threads| {
         threads.retain(|it| !it.is_finished());
         threads.len()
     });
@@ -51,7 +57,7 @@ fn read_within(path: &Path, timeout: Duration) -> io::Result<Option<Vec<u8>>> {
     // In steps, so that a pause of the process or a jump of the clock uses up only one.
     let mut steps = (0..WAIT_STEPS).map(|_| outcome.recv_timeout(timeout / WAIT_STEPS));
     steps.find_map(Result::ok).unwrap_or_else(|| {
-        hung_reads().entry(path.into()).or_default().push(thread);
+        hung_reads().entry(shown(path)).or_default().push(thread);
         Err(io::Error::new(
             ErrorKind::TimedOut,
             "its disk does not answer",

@@ -3,6 +3,8 @@
 //! A disk that is mounted late, or unmounted, changes that. Each copy then opens again in
 //! the other folder. It must answer under that folder's id from then on: a
 //! failover would otherwise look for its commits in the wrong one.
+//!
+//! The path can change between a check and a write, so both go through one `PinnedFolder`.
 
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -14,6 +16,7 @@ use candor_config::Config;
 use candor_config::data_folder::{DataFolder, FolderError};
 use candor_host::Host;
 use candor_process::files::{FolderLock, Inode};
+use candor_process::pinned_folder::PinnedFolder;
 use candor_replica::{DataFolderId, NodeId};
 use parking_lot::Mutex;
 
@@ -61,13 +64,15 @@ impl Mounts {
         let Some(expected) = expected else {
             return self.identify();
         };
-        let found = match self.claimed_id() {
-            None => DataFolder::read_id(&self.path, self.node, &self.layout)?,
+        let missing = || FolderError::MissingDisk(self.path.clone());
+        let folder = PinnedFolder::open(&self.path).map_err(|_| missing())?;
+        let found = match self.claimed_id(&folder) {
+            None => DataFolder::read_id(folder.path(), self.node, &self.layout)?,
             claimed => claimed,
         };
-        match found == Some(expected) && self.identify()? == expected {
+        match found == Some(expected) && self.take_up(&folder, folder.path())? == expected {
             true => Ok(expected),
-            false => Err(FolderError::MissingDisk(self.path.clone())),
+            false => Err(missing()),
         }
     }
 
@@ -81,17 +86,18 @@ impl Mounts {
         }
     }
 
-    fn claimed_id(&self) -> Option<DataFolderId> {
-        let inode = std::fs::metadata(&self.path).ok().map(|it| Inode::of(&it));
+    fn claimed_id(&self, pinned: &PinnedFolder) -> Option<DataFolderId> {
         (self.claimed.lock().iter())
-            .find(|(known, folder)| Some(*known) == inode && !folder.is_unread)
+            .find(|(known, folder)| *known == pinned.inode && !folder.is_unread)
             .map(|(_, folder)| folder.id)
     }
 
     fn scrub(&self, level: u64) {
-        if let Some(id) = self.claimed_id() {
-            DataFolder::scrub_owner(&self.path, self.node, &self.layout, id);
-            if let Err(error) = DataFolder::raise_level(&self.path, level) {
+        if let Ok(folder) = PinnedFolder::open(&self.path)
+            && let Some(id) = self.claimed_id(&folder)
+        {
+            DataFolder::scrub_owner(folder.path(), self.node, &self.layout, id);
+            if let Err(error) = DataFolder::raise_level(folder.path(), level) {
                 tracing::warn!(%error, folder = %self.path.display(), "cannot write the layout file");
             }
         }
@@ -109,13 +115,24 @@ impl Mounts {
 
     /// Claims the folder, as a start would, if it is not one that this process knows.
     pub fn identify(&self) -> Result<DataFolderId, FolderError> {
-        let look = || std::fs::metadata(&self.path).map(|it| Inode::of(&it));
-        let inode = look().or_else(|error| match error.kind() {
+        let look = || PinnedFolder::open(&self.path);
+        let pinned = look().or_else(|error| match error.kind() {
             ErrorKind::NotFound => std::fs::create_dir_all(&self.path).and_then(|()| look()),
             _ => Err(error),
         });
         let folder = self.path.clone();
-        let inode = inode.map_err(|cause| FolderError::Unusable { folder, cause })?;
+        let pinned = pinned.map_err(|cause| FolderError::Unusable { folder, cause })?;
+        // Any folder will do, so a claim that hangs may go on in the one that is mounted in its place.
+        self.take_up(&pinned, &self.path)
+    }
+
+    /// Makes a claim at `claimed_at`, unless this process has claimed that folder before.
+    fn take_up(
+        &self,
+        pinned: &PinnedFolder,
+        claimed_at: &Path,
+    ) -> Result<DataFolderId, FolderError> {
+        let (inode, path) = (pinned.inode, pinned.path());
         let turn = self.turn_for(inode);
         let _turn = turn.lock();
         let index = (self.claimed.lock().iter()).position(|it| it.0 == inode);
@@ -123,16 +140,16 @@ impl Mounts {
             let mut folder = self.claimed.lock()[index].1.clone();
             // After the next start, commits made under an id that is on no disk would seem to be elsewhere.
             if folder.is_unread
-                && let Some(id) = DataFolder::read_id(&self.path, self.node, &self.layout)?
+                && let Some(id) = DataFolder::read_id(path, self.node, &self.layout)?
             {
                 (folder.id, folder.is_unread) = (id, false);
                 self.claimed.lock()[index].1 = folder.clone();
             }
-            DataFolder::restore_owner(&self.path, self.node, &self.layout, folder.id);
+            DataFolder::restore_owner(path, self.node, &self.layout, folder.id);
             return Ok(folder.id);
         }
         let (folder, lock) =
-            DataFolder::claim(&self.path, self.node, &self.layout, Build::this().level)?;
+            DataFolder::claim(claimed_at, self.node, &self.layout, Build::this().level)?;
         let mut claimed = self.claimed.lock();
         if !claimed.is_empty() {
             tracing::warn!(

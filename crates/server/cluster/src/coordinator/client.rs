@@ -21,7 +21,7 @@ use super::upkeep::Warnings;
 use super::watching::slowdown;
 use super::{CoordinatorAddress, CoordinatorError, Orders};
 use crate::Layout;
-use crate::requester::{Effect, is_still_wanted};
+use crate::requester::{Effect, NotWanted, is_still_wanted};
 
 /// For a whole call, however many round trips it takes.
 pub(super) const CALL_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -375,8 +375,7 @@ impl Coordinator {
     ) -> Result<Values, CoordinatorError> {
         let asked = Instant::now();
         if transaction.swap.is_some() && !is_still_wanted(Effect::MayUndoLaterWork).await {
-            let why = "the request's sender has left, or its token is no longer known to be valid";
-            return Err(CoordinatorError::unavailable(why));
+            return Err(CoordinatorError::unavailable(NotWanted));
         }
         // The wait for the sender is not the coordinator's fault.
         let (access, deadline) = (Access::of(transaction), deadline + asked.elapsed());

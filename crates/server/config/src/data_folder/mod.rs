@@ -19,6 +19,7 @@ use std::sync::{Arc, Mutex};
 use candor_cluster::{Layout, Membership};
 use candor_mail::is_too_old_to_serve;
 use candor_process::files::{FolderLock, Inode};
+use candor_process::pinned_folder::shown;
 use candor_process::random_bytes;
 use candor_replica::{DataFolderId, NodeId};
 
@@ -112,19 +113,19 @@ impl DataFolder {
         if layout.is_id_bound_to_another() {
             return Err(FolderError::RestoredForAnother(describe(layout)));
         }
-        let folder = path.to_owned();
+        let folder = shown(path);
         let unusable = |cause| FolderError::Unusable {
-            folder: path.to_owned(),
+            folder: shown(path),
             cause,
         };
         let lock = FolderLock::take(path).map_err(unusable)?;
-        let lock = lock.ok_or_else(|| FolderError::InUse(path.to_owned()))?;
+        let lock = lock.ok_or_else(|| FolderError::InUse(shown(path)))?;
         let mut owner_text = read_owner(path);
         while (owner_text.as_ref()).is_err_and(|it| it.kind() == ErrorKind::TimedOut) {
             tracing::error!(
                 "{} does not answer. Only its files say whose it is and what it holds, so it is not used \
                  until it does. If it is the data folder, the node's start waits. Repair or replace its disk",
-                path.display()
+                shown(path).display()
             );
             owner_text = read_owner(path);
         }
@@ -176,7 +177,7 @@ impl DataFolder {
                 }
                 // A node with a failing disk can still pass requests on, and lend its pages.
                 Err(error) => {
-                    tracing::warn!(%error, folder = %path.display(), "cannot write the owner file");
+                    tracing::warn!(%error, folder = %shown(path).display(), "cannot write the owner file");
                 }
             }
         }
@@ -239,13 +240,13 @@ impl DataFolder {
             // It may be intact, so it stays until its successor is known to be.
             Err(_) => NEXT_OWNER_FILE,
         };
-        tracing::warn!(folder = %path.display(), "the owner file is damaged or outdated, and is written again");
+        tracing::warn!(folder = %shown(path).display(), "the owner file is damaged or outdated, and is written again");
         Self::write_owner(path, written, node, layout, folder);
         let next = path.join(NEXT_OWNER_FILE);
         if written == NEXT_OWNER_FILE && matches!(read_checked(&next), Ok(Some(_))) {
             let moved = std::fs::rename(next, owner).and_then(|()| File::open(path)?.sync_all());
             if let Err(error) = moved {
-                tracing::warn!(%error, folder = %path.display(), "cannot replace the owner file");
+                tracing::warn!(%error, folder = %shown(path).display(), "cannot replace the owner file");
             }
         }
     }
@@ -257,7 +258,7 @@ impl DataFolder {
             folder,
         };
         if let Err(error) = write_checked(path, name, &owner.to_text()) {
-            tracing::warn!(%error, folder = %path.display(), "cannot write the owner file");
+            tracing::warn!(%error, folder = %shown(path).display(), "cannot write the owner file");
         }
     }
 

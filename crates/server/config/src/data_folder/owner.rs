@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use candor_cluster::Layout;
+use candor_process::pinned_folder::shown;
 use candor_replica::{DataFolderId, NodeId};
 
 use super::FolderError;
@@ -23,7 +24,7 @@ pub(super) fn admits_level_1(text: &str) -> bool {
 
 impl Owner {
     pub fn check(&self, path: &Path, node: NodeId, layout: &Layout) -> Result<(), FolderError> {
-        let folder = path.to_owned();
+        let folder = shown(path);
         if self.cluster_id != layout.cluster_id {
             let found = hex::encode(self.cluster_id);
             return Err(FolderError::OtherCluster { folder, found });

@@ -66,9 +66,10 @@ impl Disks {
         disk: DiskNumber,
         order: DiskOrder,
     ) -> Result<(), DiskRefusal> {
-        let asking = self.peers.ask(node, Question::Disk(disk, order));
-        match tokio::time::timeout(ORDER_TIMEOUT, asking).await {
-            Ok(Response::Disk(outcome)) => outcome,
+        let question = || Question::Disk(disk, order);
+        let answers = self.peers.order(&[node], question, ORDER_TIMEOUT).await;
+        match answers.map(|mut it| it.pop()) {
+            Ok(Some(Response::Disk(outcome))) => outcome,
             _ => Err(DiskRefusal::NoAnswer),
         }
     }

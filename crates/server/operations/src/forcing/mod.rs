@@ -8,7 +8,7 @@ use candor_disk::DatabaseId;
 use candor_host::Host;
 use candor_replica::{Loss, NodeId};
 use candor_store::Epoch;
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::survey::{DatabaseState, Survey};
@@ -171,10 +171,9 @@ async fn activate(
         };
     let evidence = try_join_all(loss.with_evidence.iter().map(keep)).await?;
     let evidence = evidence.into_iter().flatten().collect();
-    join_all(
-        (loss.answering.iter()).map(|&node| host.steering().force(node, database, loss, floor)),
-    )
-    .await;
+    let is_confirmed = (host.steering().force(database, loss, floor).await).map_err(|why| {
+        OperationError::CannotForce(format!("database {database} was not forced: {why}"))
+    })?;
     let ordered = Instant::now();
     while ordered.elapsed() < ACTIVATION_TIMEOUT {
         let status = (Survey::of_database(host, database).await).describe(host, database);
@@ -189,5 +188,8 @@ async fn activate(
         }
         tokio::time::sleep(POLL_EVERY).await;
     }
-    Err(OperationError::ForceUnfinished(database))
+    Err(match is_confirmed {
+        true => OperationError::ForceUnfinished(database),
+        false => OperationError::ForceUnconfirmed(database),
+    })
 }
