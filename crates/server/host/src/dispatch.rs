@@ -77,7 +77,7 @@ impl Dispatcher {
             }
             Question::Force(database, loss, floor) if self.copies.contains_key(&database) => {
                 self.steering.obey_force(database, &loss, floor);
-                self.peers.respond(asker, Response::Nothing);
+                self.peers.respond(asker, Response::Echo);
             }
             Question::Witness(database) => self
                 .peers
@@ -211,6 +211,9 @@ impl LinkHandler for Dispatcher {
                 }
                 Ok(Frame::FromStandIn(database, answer)) => {
                     Some((database, Work::Input(Input::StandIn(node, answer))))
+                }
+                Ok(Frame::ToStandInAtLevelSix(..) | Frame::FromStandInAtLevelSix(..)) => {
+                    unreachable!("decoding has translated it")
                 }
                 Ok(Frame::Polls(polls)) => {
                     self.votes.take_polls(node, polls);
