@@ -140,7 +140,6 @@ class TwoLiars(ClusterCase):
         self.third.start()
         with contextlib.closing(self.third.lmtp()) as lmtp:
             lmtp.deliver(USER, mail.message("its links work"))
-        wait_until(lambda: record(self.etcd)["stand_ins"] == [self.third.id], "the stand-in")
         self.etcd.kill()
         self.lie()
         self.deliver("precious")

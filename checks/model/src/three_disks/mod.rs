@@ -367,7 +367,9 @@ impl Model for ThreeDisks {
         }
         steps.extend((world.written < self.records).then_some(Step::Write));
         steps.extend([Step::CommitWithoutThirdDisk, Step::Note]);
-        steps.extend(world.is_thin.then_some(Step::FillGap));
+        // The searches with a node's own files are large enough without it.
+        let may_fill_gap = world.is_thin && self.node_with_files.is_none();
+        steps.extend(may_fill_gap.then_some(Step::FillGap));
         if self.asks_unnamed_node {
             steps.push(Step::CommitWithUnnamedNode);
             let is_named = self.counts(world, |it| it.names(STAND_IN));

@@ -340,6 +340,9 @@ fn positions_saved_at_level_5_still_count_until_the_record_has_taken_them_over()
         if has_swapped {
             assert!(cluster.run_until(SECOND, |it| it.assignment().stand_ins.is_some()));
         }
+        // The new rule has sent them the mail meanwhile.
+        (MACHINES.into_iter().filter(|it| !NODES.contains(it)))
+            .for_each(|it| cluster.empty_stand_in(it));
         crash(cluster, &[active, acker], &[]);
         assert_waits(cluster, WaitReason::LostLog);
     }

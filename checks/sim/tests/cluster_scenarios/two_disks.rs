@@ -199,7 +199,7 @@ fn a_read_shows_no_mail_that_only_two_disks_know_of() {
 /// The coordinator fails between the commit and its note.
 #[test]
 fn a_commit_without_a_trace_holds_up_the_readers_of_its_mailbox_and_no_others() {
-    moving(|cluster, [active, acker, third]| {
+    moving(|cluster, [active, _, third]| {
         stop_clients(cluster);
         drop_acker(cluster, third);
         STAND_INS.into_iter().for_each(|it| cluster.kill(it));
@@ -207,11 +207,10 @@ fn a_commit_without_a_trace_holds_up_the_readers_of_its_mailbox_and_no_others() 
         cluster.deliver_to(active, COLD + 1, 1_000).unwrap();
         assert!(cluster.count(Path::CommitNoted) > notes);
         cluster.stop_coordinator();
-        back_up(cluster, [active, acker]);
         assert_eq!(cluster.deliver_to(active, COLD, 50_000), None);
         assert_eq!(cluster.read_inbox(active, COLD), None);
         cluster.read_inbox(active, COLD + 1).unwrap();
-        crash(cluster, &[active, acker], &[]);
-        assert_comes_back(cluster);
+        cluster.reconnect_coordinator();
+        cluster.read_inbox(active, COLD).unwrap();
     });
 }

@@ -7,7 +7,9 @@ use candor_store::sabotage::Sabotage;
 
 use crate::damage::*;
 use crate::kept_log::next_body_page;
-use crate::{PROMPT, SECOND, assert_delivers_within, needs, needs_in, scenario_of};
+use crate::{
+    PROMPT, SECOND, assert_delivers_within, await_two_disks, needs, needs_in, scenario_of,
+};
 
 fn await_acker(cluster: &mut Cluster, acker: NodeId) {
     assert!(cluster.run_until(20 * SECOND, |it| it.assignment().ackers == [acker]));
@@ -222,6 +224,10 @@ fn the_node_that_passed_a_confirmation_on_makes_the_database_wait() {
             cluster.hang_disk(front);
             await_acker(cluster, acker);
             cluster.start(front);
+            cluster.run_for(SECOND / 5);
+            await_two_disks(cluster, active);
+            let is_unnamed = |it: &Cluster| it.assignment().stand_ins.as_deref() == Some(&[]);
+            assert!(cluster.run_until(SECOND, is_unnamed));
             cluster.back_up_disk(active);
             cluster.back_up_disk(acker);
             cluster.deliver(front).unwrap();
@@ -241,7 +247,7 @@ fn the_coordinator_knows_of_mail_that_came_just_after_the_third_node_froze() {
         cluster.back_up_disk(active);
         cluster.back_up_disk(acker);
         cluster.pause(third);
-        assert_delivers_within(cluster, active, PROMPT);
+        assert_delivers_within(cluster, active, SECOND + PROMPT);
         NODES.into_iter().for_each(|node| cluster.kill(node));
         cluster.start(third);
         assert_waits_for_lost_log(cluster, [active, acker]);

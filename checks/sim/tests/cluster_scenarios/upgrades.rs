@@ -28,6 +28,9 @@ fn two_copies_that_lack_the_last_commit_wait_for_the_third() {
             .for_each(|it| cluster.back_up_disk(it));
         cluster.stop_noting_commits();
         cluster.delay_link(active, other, SECOND / 4);
+        // Only a suspect is left behind.
+        cluster.delay_links_from(other, SECOND / 4);
+        crate::await_two_disks(cluster, active);
         cluster.deliver(active).unwrap();
         cluster.interrupt(&nodes);
         cluster.heal_network();

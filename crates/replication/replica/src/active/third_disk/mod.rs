@@ -119,6 +119,7 @@ impl ThirdDisk {
 
     fn note_silence(&mut self, node: NodeId, now: Duration) {
         self.failures.note_silence(node);
+        self.is_review_due |= !self.passed_over.contains_key(&node);
         self.passed_over.entry(node).or_insert(now);
     }
 
