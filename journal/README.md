@@ -52,6 +52,8 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | decision | outcome |
 |---|---|
 | [The failover rule](failover-rule.md) | For each acker, a trusted one of it and the old active, or both |
+| [Only failures lead to two disks](only-failures-lead-to-two-disks.md) | A late disk is waited for, a full one puts off mail, and nothing is shown before it is safe |
+| [Reserving UIDs](reserving-uids.md) | A folder enters a new range of UIDs only once etcd knows of the last |
 | [One commit rule](one-commit-rule.md) | A reply needs three disks, and a stand-in saves log for a passive that is late or out |
 | [Sites](sites.md) | A commit needs two sites, a dead one is waited for, and with two the lone copy is active |
 | [Losing a site at peak](losing-a-site.md) | Late calls to etcd follow its new leader. The recipe for 150 servers |

@@ -749,3 +749,20 @@ Nobody else has checked these. [The search](searching-for-chance-failures.md) ha
 | `test_a_copy_with_mail_that_two_disks_and_etcd_forgot_is_kept_and_replaced`, `test_no_node_number_is_used_again_after_an_unseen_restore` and the clone in `test_clones` hide their restore of etcd | They need one that no node notices, which was left to chance |
 | 25 assertions that a log has a line wait for it, for up to 10 s. Exact counts are still exact | A node waits for its log's thread for only 20 ms a second, and nothing promises more |
 | The relay of `test_far_site` and `test_slow_etcd` is a process of its own | It shared an interpreter with the load, so a link of 60 ms took up to 5.6 s. The delay and the load's settings are the same |
+
+## Only failures lead to two disks
+
+Nobody else has checked these. [The rule](only-failures-lead-to-two-disks.md) now waits for a third disk that these tests had shown to be passed over.
+
+| test | change |
+|---|---|
+| `a_slow_hung_paused_or_dead_passive_*`, `a_slow_passive_*`, `a_slow_active_is_replaced_*` | They now also run among five nodes, with their old limits. Among three, those limits hold after one wait of at most 4 s, in which no delivery may take over 2.1 s |
+| `a_copy_that_is_cut_off_from_the_active_alone_*`, `an_old_disk_and_a_stale_copy_*`, `a_twin_that_caught_up_once_*`, `newer_patches_alone_repair_a_lagging_passive`, `among_three_nodes_a_failed_passive_*` | The same one wait comes first |
+| `the_coordinator_knows_of_mail_that_came_just_after_the_third_node_froze` | The delivery may take 1.05 s in place of 50 ms |
+| `the_node_that_passed_a_confirmation_on_makes_the_database_wait`, `two_copies_that_lack_the_last_commit_wait_for_the_third` | They make the third disk fail before the message that it must lack. Their verdicts are the same |
+| `positions_saved_at_level_5_still_count_*` | It empties the stand-ins, which would now supply the mail |
+| `log_that_was_dropped_since_no_node_had_room_makes_the_database_wait` | Replaced by `full_stand_ins_keep_all_mail_that_was_confirmed`, which demands the mail |
+| `full_stand_ins_make_mail_wait_and_drop_none` | Mail is put off already when the third disk is full, and still after the second copy is there |
+| The simulator's stand-ins | They have 1 GiB in place of 2 MiB, unless a scenario gives them less. An active's own files keep 2 MiB |
+| `test_without_etcd_the_third_node_has_the_mail_that_its_copy_lacks` | It no longer waits until the node is named. Stricter |
+| The model `three_disks` | Only a copy's own node drops log for room, so `EvictWithoutTrace` is tried there |

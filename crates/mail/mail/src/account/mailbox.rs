@@ -36,6 +36,8 @@ pub(crate) struct Mailbox<'a> {
     /// Present if it was opened beside a long change.
     pub holding: Option<Holding>,
     pub is_beside_rename: bool,
+    /// How many new ones a folder may enter: see [`crate::folder::uid_ranges`].
+    pub allowed_uid_ranges: u64,
     pub is_under_legal_hold: bool,
     /// Its listing says that a sweep has seen all of its Trash and Junk.
     pub has_noted_arrivals: bool,
@@ -134,6 +136,7 @@ impl<'a> Mailbox<'a> {
             header,
             shows_closed_folders: false,
             skips: 0,
+            allowed_uid_ranges: u64::MAX,
             saving_unix_seconds: 0,
             id_salt: 0,
             is_salvaged: false,

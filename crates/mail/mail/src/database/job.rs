@@ -32,6 +32,8 @@ pub(super) struct Job {
     pub log_end: Position,
     /// Its answer leaves only once the log up to here is secured.
     pub tells_of: Position,
+    /// How many its last attempt would have entered: see [`super::uid_ranges`].
+    pub new_uid_ranges: u64,
     pub share: Share,
     pub proof: Option<Proof>,
     pub arrived: Duration,
@@ -83,6 +85,7 @@ impl Job {
             found,
             log_end: Position(0),
             tells_of: Position(0),
+            new_uid_ranges: 0,
             share: Share::ToAsk,
             proof,
             arrived: now,

@@ -22,6 +22,7 @@ mod steps;
 mod stopwatch;
 #[cfg(test)]
 mod tests;
+mod uid_ranges;
 mod unproven;
 mod upkeep;
 
@@ -97,6 +98,7 @@ pub struct Database {
     awaiting_third_party: BTreeSet<(Position, JobId)>,
     /// Mail that came just as the last third disk filled up.
     awaiting_room: BTreeSet<(Position, JobId)>,
+    uid_ranges: uid_ranges::UidRanges,
     lacks_third_party_since: Option<Duration>,
     /// Jobs whose reservation of UIDVALIDITYs, or new account, the coordinator has yet to note.
     awaiting_note: BTreeSet<(Position, JobId)>,
@@ -142,6 +144,7 @@ impl Database {
             awaiting_commit: VecDeque::new(),
             awaiting_third_party: BTreeSet::new(),
             awaiting_room: BTreeSet::new(),
+            uid_ranges: Default::default(),
             lacks_third_party_since: None,
             awaiting_note: BTreeSet::new(),
             new_accounts: Default::default(),
@@ -346,6 +349,7 @@ impl Database {
         self.slots.restart();
         self.awaiting_commit.clear();
         self.new_accounts = Default::default();
+        self.uid_ranges = Default::default();
         self.changing.clear();
         self.awaiting_proof.clear();
         self.claims = Claims::default();
@@ -428,6 +432,7 @@ impl Database {
             skips: self.replica.skips(),
             served_seconds: self.served.elapsed().as_secs(),
             undone_hold: UndoneHold::Possible,
+            allowed_uid_ranges: 0,
             cluster_level: (self.cluster_level.as_ref()).map(|it| it.load(Ordering::Relaxed)),
         }
     }

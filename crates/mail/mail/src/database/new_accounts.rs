@@ -93,18 +93,13 @@ fn added_by(request: &Request) -> impl Iterator<Item = AccountKey> {
 impl Database {
     /// If so, the job is ready again once the note is there.
     pub(super) fn awaits_note_of_creation(&mut self, id: JobId, now: Duration) -> bool {
-        let Some(job) = self.jobs.get_mut(&id) else {
+        let Some(job) = self.jobs.get(&id) else {
             return false;
         };
         let awaited = self
             .new_accounts
             .awaited_by(job, now, self.replica.do_notes_fail());
-        let Some(position) = awaited.filter(|&it| !self.replica.have_noted(it)) else {
-            return false;
-        };
-        job.log_end = position;
-        self.awaiting_note.insert((job.log_end, id));
-        true
+        self.awaits_note(id, awaited)
     }
 
     /// Lets each creation look at the time again.

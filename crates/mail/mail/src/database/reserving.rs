@@ -28,6 +28,7 @@ impl Database {
 
     pub(super) fn release_noted(&mut self) {
         self.new_accounts.forget_if_noted(self.replica.noted());
+        self.uid_ranges.forget_noted(self.replica.noted());
         while let Some(&(end, id)) = self.awaiting_note.first()
             && end <= self.replica.noted()
         {

@@ -55,6 +55,9 @@ impl Database {
         if self.jobs.get(&id).and_then(Job::answer).is_some() {
             return self.answer(id);
         }
+        if self.awaits_uid_range(id) {
+            return;
+        }
         let Some(attempt) = &mut self.admit(id, now) else {
             return;
         };
@@ -80,6 +83,7 @@ impl Database {
             self.timeline,
             account,
         );
+        time.allowed_uid_ranges = job.new_uid_ranges * u64::from(matches!(job.stage, Stage::Run));
         if job.share == Share::ToAsk
             && !operation.controls_access()
             // An operator needs this first, to control a renamed account's access.
@@ -309,6 +313,10 @@ impl Database {
             }
             Err(Stop::Unfinished) => Ok(Stage::Resume),
             Err(Stop::Unreserved(id)) => Ok(Stage::Reserve(id)),
+            Err(Stop::NewUidRanges(ranges)) => {
+                job.new_uid_ranges = ranges;
+                Ok(Stage::Run)
+            }
             // The change is made, and only its receipt is lost. `NewEra` would have it sent again.
             Err(Stop::Refused(Refusal::NewEra(_))) if job.has_begun => Err(Refusal::Unavailable),
             // A step is refused, for lack of room, say. Someone will take it later.
@@ -341,6 +349,9 @@ impl Database {
 
     /// Tells the database's other parts what the job has done.
     fn note_effects(&mut self, attempt: &Attempt) {
+        if attempt.time.allowed_uid_ranges > 0 && self.log_end() > attempt.start {
+            self.note_uid_ranges(attempt.id, self.log_end());
+        }
         let (end, job) = (self.log_end(), job!(self, attempt));
         let (account, operation) = (&job.call.request.account, &job.call.request.operation);
         if extends_lease(operation) {
@@ -414,7 +425,7 @@ impl Database {
         if let Some(proof) = job.proof.filter(|&proof| !self.replica.is_proven(proof)) {
             return self.awaiting_proof.entry(proof).or_default().push(id);
         }
-        if self.awaits_third_disk(id) {
+        if self.awaits_note(id, self.note_before_answer(id)) || self.awaits_third_disk(id) {
             return;
         }
         let job = self.jobs.get_mut(&id).expect("it was just there");

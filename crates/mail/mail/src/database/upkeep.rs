@@ -380,7 +380,7 @@ impl Database {
                     self.outputs.push_back(Output::Broken(problem));
                     Saving::Never
                 }
-                Err(Stop::Refused(_) | Stop::Interrupted(_) | Stop::Unreserved(_)) => Saving::Never,
+                Err(_) => Saving::Never,
             }
         });
         is_waiting.then(|| OwnJob::new(id, None))

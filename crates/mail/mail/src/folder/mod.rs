@@ -17,5 +17,6 @@ pub(crate) mod rows;
 pub(crate) mod skips;
 pub(crate) mod stand_ins;
 mod uid_history;
+pub(crate) mod uid_ranges;
 pub(crate) mod vacated;
 pub(crate) mod validity;

@@ -17,6 +17,9 @@ pub(crate) enum Stop {
     /// The account's count of folders may not go this far yet. See [`crate::folder::reservation`].
     #[error("a UIDVALIDITY is not reserved")]
     Unreserved(FolderId),
+    /// A folder's UIDs would enter so many new ranges. See [`crate::folder::uid_ranges`].
+    #[error("some UIDs are not reserved")]
+    NewUidRanges(u64),
     #[error(transparent)]
     Refused(#[from] Refusal),
     /// The pages passed their checks, and yet make no sense. The client is told to try again.

@@ -21,6 +21,8 @@ pub(crate) struct Time {
     pub cluster_level: Option<u64>,
     /// Whether the request's account may have had a legal hold that its database lacks.
     pub undone_hold: UndoneHold,
+    /// How many new ones a folder may enter: see [`crate::folder::uid_ranges`].
+    pub allowed_uid_ranges: u64,
 }
 
 impl Time {

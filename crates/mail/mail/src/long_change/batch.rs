@@ -90,7 +90,7 @@ impl Batch {
         let messages = checked(new)?;
         let count = messages.len() as u64;
         let folder = mailbox.folder_named(pages, folder)?;
-        folder.check_room(count, count)?;
+        mailbox.check_room(&folder, count, count)?;
         let (mut charge, mut body_bytes) = (Charge::default(), new.end_of_spool.len() as u64);
         for message in &messages {
             charge.mail_bytes += message.bytes();

@@ -98,7 +98,7 @@ impl Plan {
         let target = mailbox.folder_named(pages, to)?;
         let uids = mailbox.marked_among(pages, &folder, Mark::Present, uids)?;
         let grows = !remove || target.id != folder.id;
-        target.check_room(uids.len(), u64::from(grows) * uids.len())?;
+        mailbox.check_room(&target, uids.len(), u64::from(grows) * uids.len())?;
         let action = Action::Copy {
             to: target.id,
             modseq: target.next_modseq()?,

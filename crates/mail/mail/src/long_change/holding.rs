@@ -150,7 +150,7 @@ impl<'a> Mailbox<'a> {
         let id = named.ok_or(Refusal::NoSuchFolder)?.id;
         let Some(held) = self.held(id) else {
             let folder = self.folder(pages, id)?;
-            return folder.check_room(1, 1).map(|()| folder);
+            return self.check_room(&folder, 1, 1).map(|()| folder);
         };
         let folder: FolderState = records::require(pages, self.tree()?, &keys::folder(id))?;
         let mut folder =
@@ -160,7 +160,7 @@ impl<'a> Mailbox<'a> {
             (folder.uid_next, folder.skips.uids) = (held.uid_next, folder.skips.modseqs);
         }
         let folder = folder.heeding(self.skips)?;
-        match folder.check_room(1, held.arrivals.saturating_add(1)) {
+        match self.check_room(&folder, 1, held.arrivals.saturating_add(1)) {
             Err(Stop::Refused(_)) => Err(Stop::Unfinished),
             checked => checked.map(|()| folder),
         }

@@ -125,7 +125,7 @@ impl Mailbox<'_> {
         notice: &NewMessage,
     ) -> Result<()> {
         let (tree, inbox) = (self.tree()?, self.folder_named(pages, INBOX)?);
-        inbox.check_room(2, 1)?;
+        self.check_room(&inbox, 2, 1)?;
         let (modseq, mut entries) = (inbox.next_modseq()?, Vec::new());
         if !queued.is_filed {
             stored::share(pages, tree, queued.stored)?;

@@ -42,6 +42,7 @@ pub(super) fn apply(
         }
         let mut mailbox = Mailbox::open_for(pages, address, fresh_listing.take(), change)?;
         mailbox.saving_unix_seconds = now.unix_seconds;
+        mailbox.allowed_uid_ranges = now.allowed_uid_ranges;
         mailbox.id_salt = mailbox.arrival.skips(now.skips);
         mailbox.skips = u64::from(heeds_skips) * mailbox.arrival.skips(now.skips);
         let timeline = mailbox.arrival.timeline(now.timeline);

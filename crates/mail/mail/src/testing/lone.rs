@@ -81,6 +81,7 @@ impl Lone {
             served_seconds: self.served_seconds,
             cluster_level: self.cluster_level,
             undone_hold: crate::retention::undone_holds::UndoneHold::Possible,
+            allowed_uid_ranges: u64::MAX,
         }
     }
 

@@ -221,7 +221,7 @@ impl Mailbox<'_> {
             return Ok(());
         };
         let (tree, folder) = (self.tree()?, self.folder_named_or_made(pages, &folder)?);
-        folder.check_room(1, 1)?;
+        self.check_room(&folder, 1, 1)?;
         self.require_room(Charge {
             mail_bytes: entry.bytes,
             overhead_bytes: entry.overhead_bytes(),

@@ -131,7 +131,7 @@ impl Mailbox<'_> {
             return Ok(Answer::Done);
         }
         let folder = self.folder_to_return_to(pages, id.folder, &folder)?;
-        folder.check_room(1, 1)?;
+        self.check_room(&folder, 1, 1)?;
         records::delete(pages, tree, &id.key())?;
         entry.saved_unix_seconds = self.saving_unix_seconds;
         let mut edit = FolderEdit::new(tree, folder, folder.next_modseq()?);

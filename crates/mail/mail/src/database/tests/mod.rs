@@ -5,6 +5,7 @@ mod erasing;
 mod orphans;
 mod reserving;
 mod tidying;
+mod uid_ranges;
 
 use std::time::Duration;
 

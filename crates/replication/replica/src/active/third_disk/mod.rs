@@ -242,7 +242,8 @@ impl Active {
         let wanted = third.wanted.min(cx.store.committed());
         let do_changes_wait = is_needed
             && (wanted > third.secured || (third.is_on_two_disks && third.is_commit_owed));
-        if (do_changes_wait && third.lacks_named_disk) || lacks_file || third.owes_note() {
+        let is_note_due = third.owes_note() && third.note_wanted <= cx.store.committed();
+        if (do_changes_wait && third.lacks_named_disk) || lacks_file || is_note_due {
             let alarm = third.notes.advance(cx, acker);
             third.set_alarm(alarm);
         } else if !do_changes_wait {
