@@ -248,7 +248,7 @@ class InterruptedAtLevel6(Interrupted):
 class Hosted(FixtureCase):
     """Three sites with cold mail, a domain's limits and a withdrawal. Only a stand-in has the last message."""
 
-    fixture = "0.5.0-hosted"
+    fixture = "0.6.0-hosted"
 
     def test_all_is_as_clients_saw_it_and_the_operators_orders_hold(self):
         self.unpack_with_etcd(self.fixture)

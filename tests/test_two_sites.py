@@ -5,11 +5,12 @@ import time
 
 from harness import mail
 from harness.case import ClusterCase
-from harness.cluster import address
+from harness.cluster import Node, address, await_logged, kill_together
 from harness.fleet import Fleet
 from harness.lmtp import stuffed
 from harness.sites import SiteCase
-from harness.system import wait_until
+from harness.system import in_parallel, wait_until
+from test_clones import linked
 
 
 class TwoSites(SiteCase):
@@ -63,6 +64,45 @@ class TwoSites(SiteCase):
         self.assert_waits(ambushes, self.nodes)
         self.assertEqual(self.epochs(), epochs)
         self.finish()
+
+    def test_a_gone_site_that_still_reaches_etcd_does_not_keep_the_planner(self):
+        gone, left = self.nodes_of("site1"), self.nodes_of("site2")
+        self.load.excuse(*self.nodes)
+        self.give_etcds_lead_to("site3")
+        self.succeed("rebalance", "--wait")
+        await_logged(gone, "this node now plans for the fleet")
+        self.cut(gone, left)
+        order = ("POST", "/v1/sites/site1/gone", f"Bearer {left[0].token}")
+        wait_until(lambda: left[0].http(*order)[0] < 300, "the order to be taken")
+
+        def has_two_copies_of_each():
+            databases = left[0].status()["databases"]
+            return all([copy["state"] for copy in it["copies"]].count("healthy") >= 2 for it in databases)
+
+        wait_until(has_two_copies_of_each, lambda: left[0].admin("GET", "/v1/fleet"))
+        self.finish()
+
+
+class OneRestart(Fleet, ClusterCase):
+    uses_etcd = True
+
+    def test_the_command_also_forces_databases_whose_two_copies_prove_nothing(self):
+        self.start(nodes=6, sites=2, databases=2, users=8, cache_mib=8)
+        wait_until(lambda: self.survived() == {"site1", "site2"}, self.sites)
+        lost = [node for node in self.cluster.nodes if node.entry["site"] == "site1"]
+        left = [node for node in self.cluster.nodes if node not in lost]
+        users = self.cluster.one_user_per_database().values()
+        for user in users:
+            left[0].lmtp().deliver(user, mail.message("before"))
+        kill_together(lost)
+        kill_together(left)
+        in_parallel(Node.start, left)
+        wait_until(lambda: all(len(linked(it)) == len(left) for it in left), "the links")
+
+        done = self.cluster.command("site gone", "site1", "--wait", "--accept-data-loss", seconds=120)
+        self.assertEqual(done.returncode, 0, done.stdout + done.stderr)
+        self.succeed("database confirm-accounts", "--all")
+        self.assertEqual([len(left[0].imap(user).bodies()) for user in users], [1, 1])
 
 
 class LoneCopy(Fleet, ClusterCase):

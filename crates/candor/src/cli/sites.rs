@@ -1,5 +1,6 @@
 //! `candor site`, and what `candor init` and `candor status` say of sites.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
@@ -21,6 +22,8 @@ use super::words::{count, name_nodes};
 const POLL_EVERY: Duration = Duration::from_millis(500);
 /// Votes and a failover take a moment. What still waits after so many looks needs more.
 const LOOKS_BEFORE_STUCK: u32 = 10;
+/// If no database has changed for so many looks, and no order would help, the command ends.
+const LOOKS_BEFORE_GIVING_UP: u32 = 120;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -70,6 +73,7 @@ impl Command {
 /// Until every database is online, or those that are not cannot go on by themselves.
 async fn await_service(client: &Client, gone: &str, accepts_loss: bool) -> anyhow::Result<()> {
     let (mut told, mut looks_since_order) = (0, 0);
+    let mut unchanged = BTreeMap::new();
     loop {
         tokio::time::sleep(POLL_EVERY).await;
         let read = async || client.read(&["status"], &()).await;
@@ -88,6 +92,7 @@ async fn await_service(client: &Client, gone: &str, accepts_loss: bool) -> anyho
                 count(told as u64, "database")
             ));
         }
+        unchanged = count_unchanged_looks(&offline, &unchanged);
         looks_since_order += 1;
         if looks_since_order < LOOKS_BEFORE_STUCK {
             continue;
@@ -101,11 +106,28 @@ async fn await_service(client: &Client, gone: &str, accepts_loss: bool) -> anyho
         }
         if vouch_if_needed(client, accepts_loss).await? {
             looks_since_order = 0;
-        } else if are_all_stuck(client, &status, &offline, gone).await? {
-            force_lone_copies(client, &status, &offline, accepts_loss).await?;
+        } else if are_all_stuck(client, &status, &offline, gone, &unchanged).await? {
+            force_last_copies(client, &status, &offline, accepts_loss).await?;
             looks_since_order = 0;
+        } else if unchanged.values().all(|it| it.1 >= LOOKS_BEFORE_GIVING_UP) {
+            let databases = count(offline.len() as u64, "database");
+            bail!(
+                "nothing changes for {databases}, and `candor status` says why. All others are online"
+            );
         }
     }
+}
+
+/// For each database, why it is offline, and for how many looks that has been so.
+type Unchanged = BTreeMap<u32, (Option<String>, u32)>;
+
+fn count_unchanged_looks(offline: &[&DatabaseStatus], before: &Unchanged) -> Unchanged {
+    let count = |database: &&DatabaseStatus| {
+        let same = (before.get(&database.id.0)).filter(|it| it.0 == database.reason);
+        let looks = same.map_or(0, |it| it.1 + 1);
+        (database.id.0, (database.reason.clone(), looks))
+    };
+    offline.iter().map(count).collect()
 }
 
 /// Returns whether any database lacked votes.
@@ -127,12 +149,13 @@ async fn vouch_if_needed(client: &Client, accept_data_loss: bool) -> anyhow::Res
     Ok(!waiting.is_empty())
 }
 
-/// Whether each waits with one copy at most, and gets no other.
+/// Whether each waits with one copy and gets no other, or has long waited with two.
 async fn are_all_stuck(
     client: &Client,
     status: &ClusterStatus,
     offline: &[&DatabaseStatus],
     gone: &str,
+    unchanged: &Unchanged,
 ) -> anyhow::Result<bool> {
     let is_left = |node: NodeId| {
         (status.nodes.iter()).any(|it| it.id == node && it.up && it.site.as_deref() != Some(gone))
@@ -145,15 +168,18 @@ async fn are_all_stuck(
             .map(|it| it.status.to);
         let copies =
             (database.copies.iter()).filter(|it| is_left(it.node) && Some(it.node) != unseeded);
+        let is_blocked = || fleet.blocked.iter().any(|it| it.database == database.id);
         database.state == DatabaseState::Waiting
-            && copies.count() < 2
-            && (unseeded.is_some() || fleet.blocked.iter().any(|it| it.database == database.id))
+            && match copies.count() {
+                0 | 1 => unseeded.is_some() || is_blocked(),
+                _ => unchanged[&database.id.0].1 >= LOOKS_BEFORE_STUCK,
+            }
     }))
 }
 
 /// Never while a node is down that may have their newest mail as a stand-in. And never one that is known
 /// to lack mail: the operator's word may have been meant for the votes, and the copy may be quite empty.
-async fn force_lone_copies(
+async fn force_last_copies(
     client: &Client,
     status: &ClusterStatus,
     stuck: &[&DatabaseStatus],

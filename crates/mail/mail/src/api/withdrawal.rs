@@ -73,6 +73,8 @@ pub struct Search {
     pub(crate) lead: Lead,
     /// Stored messages that have the key, each with the number of its copies that are still to be met.
     pub(crate) sought: Vec<(u64, u64)>,
+    /// The same messages, with the numbers that they had at first.
+    pub(crate) counted: Vec<(u64, u64)>,
     /// The key in the account's tree from which to look for those.
     pub(crate) from: Bytes,
 }
@@ -83,6 +85,7 @@ impl Search {
             key,
             lead,
             sought: Vec::new(),
+            counted: Vec::new(),
             from: Bytes::new(),
         }
     }

@@ -293,8 +293,8 @@ fn the_index_forgets_deleted_mail_and_accounts() {
     assert_eq!(count_keys(&mut lone), 0);
 }
 
-#[test]
-fn a_copy_that_moves_past_a_search_is_noticed() {
+/// Returns a search that has stopped ahead of the only copy, and the folder of that.
+fn search_half_way() -> (Lone, Search, FolderId) {
     let (mut lone, inbox) = Lone::with_accounts(CACHE_BYTES);
     lone.fill(inbox, 5000);
     lone.must(ANN, create_folder("Early"));
@@ -306,8 +306,22 @@ fn a_copy_that_moves_past_a_search_is_noticed() {
     let (found, next, _) = lone.search_on(ANN, Search::new(key(1), lead));
     assert_eq!(found, []);
     let late = lone.open(ANN, "Late").folder.id;
+    (lone, next.unwrap(), late)
+}
+
+#[test]
+fn a_copy_that_moves_past_a_search_is_noticed() {
+    let (mut lone, search, late) = search_half_way();
     lone.must(ANN, copy(late, set(EVERY), INBOX, true));
-    assert_eq!(lone.search_on(ANN, next.unwrap()), (vec![], None, true));
+    assert_eq!(lone.search_on(ANN, search), (vec![], None, true));
+}
+
+#[test]
+fn so_is_one_that_is_made_behind_it() {
+    let (mut lone, search, late) = search_half_way();
+    lone.must(ANN, copy(late, set(EVERY), INBOX, false));
+    let (found, next, has_missed) = lone.search_on(ANN, search);
+    assert_eq!((found.len(), next, has_missed), (1, None, true));
 }
 
 #[test]

@@ -1,8 +1,8 @@
 //! Finds the copies of a message in one account, wherever its owner has put them.
 //!
 //! It takes the stored messages of the lead some at a time. For those that have the key it goes through
-//! the account's entries, until it has met as many as each has references. So a copy that moves
-//! between two calls does not go unnoticed.
+//! the account's entries, until it has met as many as each has references. It then counts the references
+//! again. So a copy that moves or is made between two calls does not go unnoticed.
 
 use std::collections::BTreeMap;
 
@@ -43,6 +43,9 @@ impl Mailbox<'_> {
             found = self.with_folders(pages, tree, places)?;
             if search.from.is_empty() {
                 has_missed = !std::mem::take(&mut search.sought).is_empty();
+                for (id, counted) in std::mem::take(&mut search.counted) {
+                    has_missed |= references(pages, tree, id)?.is_some_and(|it| it != counted);
+                }
             }
             is_done = search.sought.is_empty() && search.lead == Default::default();
         }
@@ -104,13 +107,9 @@ impl Search {
             (keys, self.lead.unread_from) = (read.keys, read.next);
         }
         for (id, _) in keys.into_iter().filter(|it| it.1 == self.key) {
-            let key = keys::stored(StoredId(id), Part::Record);
-            // A long structure outlasts its record, until it is reclaimed.
-            if let Some(record) = records::get::<StoredMessage>(pages, tree, &key)? {
-                let copies = copies::of(pages, tree, StoredId(id))?;
-                (self.sought).push((id, record.references.saturating_add(copies.into())));
-            }
+            (self.sought).extend(references(pages, tree, id)?.map(|it| (id, it)));
         }
+        self.counted = self.sought.clone();
         Ok(())
     }
 
@@ -162,6 +161,16 @@ impl Search {
         self.sought = Vec::from_iter(sought);
         Ok(met)
     }
+}
+
+/// `None` if the message is gone. A long structure outlasts its record, until it is reclaimed.
+fn references(pages: &mut dyn ReadPages, tree: Tree, id: u64) -> Result<Option<u64>> {
+    let key = keys::stored(StoredId(id), Part::Record);
+    let Some(record) = records::get::<StoredMessage>(pages, tree, &key)? else {
+        return Ok(None);
+    };
+    let copies = copies::of(pages, tree, StoredId(id))?;
+    Ok(Some(record.references.saturating_add(copies.into())))
 }
 
 fn in_folder(key: &[u8], entry: Entry) -> Result<(u64, CopyPlace)> {

@@ -11,7 +11,7 @@ use candor_disk::DatabaseId;
 use candor_planner::{
     ABSENT_TARGET_TIMEOUT, COPIES, Fleet, Health, Node, Plan, PlannedMove, Reason, Spread,
 };
-use candor_replica::Move;
+use candor_replica::{Move, NodeId};
 use futures_util::future::{join, join_all};
 use tokio::time::{sleep, timeout};
 
@@ -58,14 +58,23 @@ impl Duty {
         MIN_ROUND.max(ROUND_PER_NODE * self.overseer.0.host.node().nodes().len() as u32)
     }
 
+    /// A site that is gone may still reach the coordinator, but no active takes its orders.
+    fn is_in_use(&self, node: NodeId) -> bool {
+        !(self.overseer.site_of(node)).is_some_and(|it| self.overseer.is_site_gone(&it))
+    }
+
+    /// The nodes in use that this one reaches, itself included.
+    fn reached(&self) -> Vec<NodeId> {
+        let host = &self.overseer.0.host;
+        let mut nodes = host.node().nodes().to_vec();
+        nodes.retain(|&it| host.peers().is_up(it) && self.is_in_use(it));
+        nodes
+    }
+
     /// Among the candidates.
     fn rank(&self) -> Option<usize> {
-        let (host, nodes) = (&self.overseer.0.host, self.overseer.0.host.node().nodes());
-        let mut lowest = nodes
-            .iter()
-            .filter(|&&it| host.peers().is_up(it))
-            .take(CANDIDATES);
-        lowest.position(|&node| node == host.me())
+        let mut lowest = self.reached().into_iter().take(CANDIDATES);
+        lowest.position(|node| node == self.overseer.0.host.me())
     }
 
     async fn serve(&mut self) -> Result<(), CoordinatorError> {
@@ -131,12 +140,7 @@ impl Duty {
         let last = self.lease;
         let has_lapsed = |lease| last.is_some_and(|(it, at)| it == lease && at.elapsed() >= term);
         let host = &self.overseer.0.host;
-        let reach = host
-            .node()
-            .nodes()
-            .iter()
-            .filter(|&&it| host.peers().is_up(it))
-            .count();
+        let reach = self.reached().len();
         // To a node that is cut off all others are down. It sees work, and can order none of it.
         if reach < 2 {
             return Ok(false);
@@ -153,7 +157,7 @@ impl Duty {
         let may = |lease: Option<PlannerLease>| {
             has_lapsed(lease)
                 || lease.map_or(self.rank() == Some(0), |it| {
-                    it.holder == me || is_cut_off(it)
+                    it.holder == me || is_cut_off(it) || !self.is_in_use(it.holder)
                 })
         };
         let coordinator = &self.overseer.0.coordinator;

@@ -49,7 +49,9 @@ impl Case<'_> {
         let mut lacks_quota = false;
         for &(key, quota) in &self.own.accounts {
             lacks_quota |= quota.is_none() && present.get(&key) != Some(&None);
-            alone.insert(key, quota);
+            // A lower quota frees nothing yet, and never does if the claim is for a creation that finds the account.
+            let highest = alone.entry(key).or_default();
+            *highest = quota.max(*highest);
         }
         if lacks_quota && self.limits.max_quota_bytes.is_some() {
             return Verdict::Exceeds(Excess::NoQuota);
@@ -165,6 +167,30 @@ mod tests {
             }
         }
         assert!(admitted > 5000, "{admitted}");
+    }
+
+    #[test]
+    fn a_lower_quota_for_an_account_that_exists_makes_no_room_for_a_new_one() {
+        let count = Count {
+            claimed: [(1, Some(10))].into(),
+            ..Count::default()
+        };
+        let own = DomainClaim {
+            id: 0,
+            until_unix_seconds: 0,
+            accounts: vec![(1, Some(1)), (2, Some(9))],
+        };
+        let case = Case {
+            limits: LIMITS,
+            count: &count,
+            earlier: &[],
+            own: &own,
+        };
+        let (limit, wanted) = (10, 19);
+        assert_eq!(
+            case.judge(),
+            Verdict::Exceeds(Excess::Quotas { limit, wanted })
+        );
     }
 
     #[test]
