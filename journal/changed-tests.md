@@ -762,7 +762,8 @@ Nobody else has checked these. [The rule](only-failures-lead-to-two-disks.md) no
 | `the_node_that_passed_a_confirmation_on_makes_the_database_wait`, `two_copies_that_lack_the_last_commit_wait_for_the_third` | They make the third disk fail before the message that it must lack. Their verdicts are the same |
 | `positions_saved_at_level_5_still_count_*` | It empties the stand-ins, which would now supply the mail |
 | `log_that_was_dropped_since_no_node_had_room_makes_the_database_wait` | Replaced by `full_stand_ins_keep_all_mail_that_was_confirmed`, which demands the mail |
-| `full_stand_ins_make_mail_wait_and_drop_none` | Mail is put off already when the third disk is full, and still after the second copy is there |
+| `full_stand_ins_make_mail_wait_and_drop_none` | Mail is put off already when the third disk is full, and the stand-ins get room before mail must flow again |
 | The simulator's stand-ins | They have 1 GiB in place of 2 MiB, unless a scenario gives them less. An active's own files keep 2 MiB |
+| `test_mail_goes_on_without_etcd_when_both_stand_ins_are_full` | Only the two stand-ins have little room. The third spare node had dropped log to take the rest, which it no longer does |
 | `test_without_etcd_the_third_node_has_the_mail_that_its_copy_lacks` | It no longer waits until the node is named. Stricter |
 | The model `three_disks` | Only a copy's own node drops log for room, so `EvictWithoutTrace` is tried there |

@@ -217,8 +217,8 @@ class SmallDisks(Moves, ClusterCase):
 
     def test_mail_goes_on_without_etcd_when_both_stand_ins_are_full(self):
         # That leaves each the least room, 32 MiB.
-        for node in self.spare:
-            node.set_repair(kept_log_percent=1)
+        for id in record(self.etcd)["stand_ins"]:
+            self.cluster.node(id).set_repair(kept_log_percent=1)
         self.etcd.kill()
         self.deliver(140)
         # Only a node that the record does not name has this, once both copies forget it.

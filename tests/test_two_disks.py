@@ -129,14 +129,14 @@ class State(TwoDisksCase):
         self.await_state(1)
 
         def is_shown():
-            printed = self.holder.command("status").stdout
+            printed = self.cluster.command("status").stdout
             return "New mail of database 0 is saved on only two disks" in printed and "is safe" not in printed
 
-        wait_until(is_shown, lambda: self.holder.command("status").stdout)
+        wait_until(is_shown, lambda: self.cluster.command("status").stdout)
         self.deliver()
         stand_in.start()
         self.await_state(0)
-        self.assertNotIn("two disks", self.holder.command("status").stdout)
+        self.assertNotIn("two disks", self.cluster.command("status").stdout)
 
     def test_without_etcd_a_slow_passive_is_waited_for_only_until_it_counts_as_failed(self):
         self.prepare(3)
@@ -160,7 +160,7 @@ class State(TwoDisksCase):
             for number in range(20):
                 self.deliver(mail.message(number, 4_000_000), OTHER)
         self.await_state(1, putting_off_mail=1)
-        self.assertIn(f"node {stand_in.id} cannot save the log", self.holder.command("status").stdout)
+        self.assertIn(f"node {stand_in.id} cannot save the log", self.cluster.command("status").stdout)
         with self.assertRaisesRegex(LmtpError, "^452"):
             self.deliver(mail.message("put off"))
         with contextlib.closing(self.holder.imap(USER)) as session:

@@ -62,7 +62,7 @@ fn a_copy_of_more_than_a_skip_begins_and_is_shown_only_with_a_note() {
     trio.now += SECOND;
     let other = trio.new_call(BOB, Operation::Query(Query::Account));
     trio.submit_and_run(&[&other]);
-    trio.settle_until(|it| log_end(it) > before + 10_000);
+    trio.settle_until(|it| log_end(it) > before);
     trio.fails_notes = true;
     let names = vec![INBOX.into()];
     let read = trio.new_call(ANN, Operation::Query(Query::Folders { names }));
