@@ -290,7 +290,9 @@ impl ThreeDisks {
             Step::Note => (world.noted, world.secured) = (world.committed, world.committed),
             Step::FillGap => {
                 if !self.has(Mutation::GapStaysOpen) {
-                    let on_third_copy = bits_below(world.logs[world.stored.third_copy]);
+                    let staying = world.proposal.unwrap_or(record).third_copy;
+                    let on_third_copy = world.logs[record.third_copy].min(world.logs[staying]);
+                    let on_third_copy = bits_below(on_third_copy);
                     world.held[STAND_IN] |= bits_below(world.committed) & !on_third_copy;
                 }
                 world.is_thin = false;

@@ -48,6 +48,11 @@ impl Active {
     /// Those in reach that have been sent log, or will be if the others are late.
     pub(super) fn survey_disks(&mut self, cx: &Context, paired: Position) -> Vec<Disk> {
         let mut disks = Vec::from_iter(self.survey_second_passive(cx, paired));
+        for (node, ack) in self.ackers.counted(&self.feeds, cx) {
+            if ack.durable == cx.store.end().position {
+                self.third.failures.forget(node);
+            }
+        }
         let usable = self.usable_stand_ins(cx);
         self.third.feeds.retain(|node, _| usable.contains(node));
         let (in_ackers_place, third) = (self.stand_in_for_acker(cx), &mut self.third);
