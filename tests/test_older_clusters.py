@@ -1,9 +1,11 @@
 """A cluster that an earlier release left below format level 6 is raised before it serves any mail."""
 
 import json
+import shutil
 
 from harness import fixtures, mail
 from harness.cluster import CANDOR, PASSWORD, candor
+from harness.disk import PAGE_BYTES, File, Pages
 from harness.fixtures import ARCHIVE_KEY
 from harness.imap import ImapError
 from harness.lmtp import LmtpError
@@ -13,6 +15,8 @@ from test_fixtures import FixtureCase
 from test_upgrades import OLDER, Steps, has_level, start_as
 
 USER = "source@example.test"
+DIRECTORY_ROOT = 3
+FIRST_RECORDS_BYTES = 64 << 10
 
 
 class FromLevel4(Steps, FixtureCase):
@@ -30,6 +34,8 @@ class FromLevel4(Steps, FixtureCase):
         node = early[0]
         wait_until(lambda: "nodes [4] are down" in node.log.read_text(), "the reason for the wait")
         self.assertIn("Mail waits", self.cluster.command("upgrade").stdout)
+        status = self.cluster.command("status").stdout
+        self.assertRegex(status, "(?s)CRITICAL.*until the cluster has left format level 4")
         self.assertEqual(node.http("GET", "/readyz")[0], 503)
         with self.assertRaisesRegex(LmtpError, "^4"):
             node.lmtp().deliver(USER, mail.message("too early"))
@@ -62,6 +68,41 @@ class FromLevel4(Steps, FixtureCase):
         self.replace([newer], CANDOR)
         self.await_readiness()
         self.assert_as_seen()
+
+
+class LostPageOfAccounts(FixtureCase):
+    """The first page of one database's directory is gone from every copy, log and archive."""
+
+    def check(self, fixture):
+        self.unpack(fixture)
+        self.cluster.options = {"users": 0}
+        shutil.rmtree(fixtures.HOME / "archive")
+        fixtures.load_configs(self.cluster)
+        intact = Pages(self.cluster.nodes[0], 1).get([DIRECTORY_ROOT])
+        for node in self.cluster.nodes:
+            Pages(node, 1).put({DIRECTORY_ROOT: bytes(PAGE_BYTES)})
+            for name in {"log", "twin"} & {it.name for it in (node.data / "db1").iterdir()}:
+                File(node, 1, name).write({0: bytes(FIRST_RECORDS_BYTES)})
+        self.cluster.start()
+        nodes = self.cluster.nodes
+        bystander = next(it for it in self.seen["accounts"] if self.cluster.database_of(it) == 0)
+        nodes[0].lmtp().deliver(bystander, mail.message("it needs no lost page"))
+
+        def finish():
+            return self.cluster.command("upgrade finish")
+
+        wait_until(lambda: "database 1 has lost a page" in finish().stderr, finish)
+        self.assertEqual(nodes[0].admin("GET", "/v1/upgrade")["level"], 7)
+        for node in nodes:
+            Pages(node, 1).put(intact)
+        self.cluster.verify(1)
+        wait_until(lambda: finish().returncode == 0, finish)
+
+    def test_it_stops_no_other_database_that_comes_from_level_4(self):
+        self.check("658b3b48-settled")
+
+    def test_nor_from_level_5(self):
+        self.check("eb2a6d86-settled")
 
 
 class NamesAndTokensOfLevel4(FixtureCase):

@@ -184,6 +184,13 @@ pub enum ApiError {
     CannotFinishUpgrade(String),
 
     #[error(
+        "the level is raised, but database {0} has lost a page, so some of its addresses could not be \
+         read. The recipient map may miss rare spellings of those. Run this again once `candor status` \
+         shows no lost page"
+    )]
+    SpellingsUnsaved(DatabaseId),
+
+    #[error(
         "node {0} was not started with faulty disks, so it takes no faults. For a test, use \
          `candor dev --faulty-disks`, or `faulty_disks = true` in the node's configuration"
     )]
@@ -269,6 +276,7 @@ impl IntoResponse for ApiError {
             | Self::CannotDrain(..)
             | Self::Misplaced(_)
             | Self::CannotFinishUpgrade(_)
+            | Self::SpellingsUnsaved(_)
             | Self::Disk { .. }
             | Self::HonestDisk(_) => StatusCode::CONFLICT,
             Self::Fault(FaultError::Disk(_)) | Self::Coordinator(_) => {

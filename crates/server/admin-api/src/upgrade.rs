@@ -44,7 +44,9 @@ pub(super) async fn finish(State(admin): Shared) -> Result<Json<Upgrade>, ApiErr
     let status = admin.status().await;
     let builds = status.nodes.iter().filter_map(|node| node.build_level);
     let level = builds.max().unwrap_or_default();
-    raise_cluster(&admin, &status, level).await?;
+    if let Some(id) = raise_cluster(&admin, &status, level).await? {
+        return Err(ApiError::SpellingsUnsaved(id));
+    }
     Ok(Json(survey(&admin, level).await))
 }
 
@@ -89,7 +91,12 @@ pub(super) async fn reach_served_level(admin: Arc<Admin>) {
 }
 
 /// The swap in the coordinator decides. All that follows it happens by itself too, only later.
-async fn raise_cluster(admin: &Admin, status: &ClusterStatus, level: u64) -> Result<(), ApiError> {
+/// Returns a database whose spellings are still to be saved, since it has lost a page.
+async fn raise_cluster(
+    admin: &Admin,
+    status: &ClusterStatus,
+    level: u64,
+) -> Result<Option<DatabaseId>, ApiError> {
     let refuse_if = |what: &str, applies: &dyn Fn(&NodeStatus) -> bool| {
         let nodes = Vec::from_iter(status.nodes.iter().filter(|it| applies(it)).map(|it| it.id));
         nodes
@@ -120,9 +127,6 @@ async fn raise_cluster(admin: &Admin, status: &ClusterStatus, level: u64) -> Res
         (orders.levels.finish(level, &members))
             .map_err(|nodes| refusal(&nodes, "have not told the coordinator of their release yet"))
     };
-    let finish = |orders: &mut Orders| {
-        raise(orders).map(|()| crate::tokens::seal_older_tokens(admin, orders))
-    };
     let mut trial = admin.coordinator.orders().await?;
     let before = admin.host().node().level().max(trial.levels.cluster);
     raise(&mut trial)?;
@@ -130,18 +134,43 @@ async fn raise_cluster(admin: &Admin, status: &ClusterStatus, level: u64) -> Res
         admin.mark_upgrade_from(before).await?;
         admin.start_accounts_above_freed_names().await?;
     }
-    if before < candor_mail::SPELLING_NOTES_LEVEL
-        && let Some(id) = admin.note_all_spellings().await.first()
-    {
-        let problem =
-            format!("the spellings of database {id}'s addresses could not be saved; try again");
-        return Err(ApiError::CannotFinishUpgrade(problem));
-    }
+    let is_pass_due = before < candor_mail::SPELLING_NOTES_LEVEL || trial.levels.lacks_spellings;
+    let unspelled = match is_pass_due {
+        true => note_spellings(admin, status).await?,
+        false => None,
+    };
+    let finish = |orders: &mut Orders| {
+        if is_pass_due {
+            orders.levels.lacks_spellings = unspelled.is_some();
+        }
+        raise(orders).map(|()| crate::tokens::seal_older_tokens(admin, orders))
+    };
     admin.coordinator.change_orders(finish).await?;
     ask_all(admin, Operation::Change(Change::RaiseLevel { to: level })).await;
     _ = timeout(HEARING_TIMEOUT, await_nodes(admin, level)).await;
     admin.host().order_notes().renew_all_safeguards().await;
-    Ok(())
+    Ok(unspelled)
+}
+
+/// A lost page may never come back, so no upgrade waits for it. Returns a database that it has kept from being read.
+async fn note_spellings(
+    admin: &Admin,
+    status: &ClusterStatus,
+) -> Result<Option<DatabaseId>, ApiError> {
+    let unread = admin.note_all_spellings().await;
+    for &id in &unread {
+        let database = status.databases.iter().find(|it| it.id == id);
+        let report = match database.and_then(|it| it.active) {
+            Some(active) => admin.host().peers().report(active).await,
+            None => None,
+        };
+        if !report.is_some_and(|it| it.quarantines.contains_key(&id)) {
+            let problem =
+                format!("the spellings of database {id}'s addresses could not be saved; try again");
+            return Err(ApiError::CannotFinishUpgrade(problem));
+        }
+    }
+    Ok(unread.first().copied())
 }
 
 /// Until no node that answers is below the level, so that what the operator does next holds on all.

@@ -35,6 +35,9 @@ pub struct Levels {
     pub cluster: u64,
     /// The nodes whose builds read the next level.
     pub ready: BTreeSet<NodeId>,
+    /// A lost page kept the step to level 6 from saving the spellings of all addresses.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_spellings: bool,
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]

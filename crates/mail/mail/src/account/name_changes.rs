@@ -92,6 +92,10 @@ pub(crate) fn raise_above(
     if buried.is_some_and(|it| it < floor.0) {
         graveyard::bury(pages, None, FolderId(floor.0), now.timeline)?;
     }
+    // An order for the whole database must not need a page of its directory.
+    if *address == Address::anyone() {
+        return Ok(0);
+    }
     let Some(listing) = directory::find(pages, address)? else {
         return Ok(0);
     };

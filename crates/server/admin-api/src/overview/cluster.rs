@@ -82,6 +82,15 @@ pub(super) fn problems(status: &ClusterStatus, supplement: &Supplement) -> Vec<P
     }
     let of_coordinator = |text| Problem::new(Attention, ProblemKind::Coordinator, text);
     let mut problems = Vec::from_iter(texts.into_iter().map(of_coordinator));
+    let level = UpgradeOverview::of(&status.nodes).level;
+    if candor_mail::is_too_old_to_serve(level) {
+        let text = format!(
+            "All mail waits until the cluster has left format level {level}. That needs every node up, \
+             and every database online. The log of the first node that is up says what is missing."
+        );
+        let (severity, kind) = (super::Severity::Critical, ProblemKind::DatabaseOffline);
+        problems.push(Problem::new(severity, kind, text));
+    }
     if let Some(GrowthOverview {
         to,
         problem: Some(why),
