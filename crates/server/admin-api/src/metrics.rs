@@ -179,7 +179,7 @@ pub(super) async fn make_text(admin: &Admin) -> String {
     add_links(&mut registry, admin);
     add_suspects(&mut registry, admin);
     super::site_metrics::add(&mut registry, admin);
-    add_two_disks(&mut registry, admin);
+    super::overview::two_disks::add_metrics(&mut registry, admin);
     add_certificates(&mut registry, admin);
     add_calls(&mut registry, admin);
     add_load(&mut registry, admin);
@@ -283,21 +283,6 @@ fn add_suspects(registry: &mut Registry, admin: &Admin) {
         "How often this node became a suspect",
         times,
     );
-}
-
-fn add_two_disks(registry: &mut Registry, admin: &Admin) {
-    let states = admin.host().copies().databases_on_two_disks();
-    let put_off = states.values().filter(|it| !it.without_room.is_empty());
-    gauges(
-        registry,
-        "databases_on_two_disks",
-        "Databases that are active here, and whose third disks have all failed",
-    )(&vec![], states.len() as f64);
-    gauges(
-        registry,
-        "databases_putting_off_mail",
-        "Those of them that put off new mail, since a stand-in has no room",
-    )(&vec![], put_off.count() as f64);
 }
 
 fn add_certificates(registry: &mut Registry, admin: &Admin) {

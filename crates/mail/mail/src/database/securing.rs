@@ -5,7 +5,7 @@
 use candor_store::{JobId, Position};
 
 use super::Database;
-use super::job::Job;
+use super::job::{Job, Stage};
 use crate::{Answer, Operation, Query, Refusal};
 
 impl Job {
@@ -40,8 +40,25 @@ impl Database {
         }
     }
 
+    /// Gives the answer that the job has found, once nothing holds that back.
+    pub(super) fn answer(&mut self, id: JobId) {
+        let Some(job) = self.jobs.get_mut(&id) else {
+            return;
+        };
+        if let Some(proof) = job.proof.filter(|&proof| !self.replica.is_proven(proof)) {
+            return self.awaiting_proof.entry(proof).or_default().push(id);
+        }
+        if self.awaits_note(id, self.note_before_answer(id)) || self.awaits_third_disk(id) {
+            return;
+        }
+        let job = self.jobs.get_mut(&id).expect("it was just there");
+        if let Stage::Answered(result) = std::mem::replace(&mut job.stage, Stage::Run) {
+            self.finish(id, *result);
+        }
+    }
+
     /// If so, the job is ready again once its answer is safe.
-    pub(super) fn awaits_third_disk(&mut self, id: JobId) -> bool {
+    fn awaits_third_disk(&mut self, id: JobId) -> bool {
         let job = &self.jobs[&id];
         let is_put_off = |limit| job.confirms_mail() && job.tells_of > limit;
         if job.tells_of > Position(0) && !self.replica.secure(job.tells_of) {

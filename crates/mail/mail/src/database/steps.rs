@@ -417,22 +417,6 @@ impl Database {
             false => self.ready.push_back(attempt.id),
         }
     }
-
-    fn answer(&mut self, id: JobId) {
-        let Some(job) = self.jobs.get_mut(&id) else {
-            return;
-        };
-        if let Some(proof) = job.proof.filter(|&proof| !self.replica.is_proven(proof)) {
-            return self.awaiting_proof.entry(proof).or_default().push(id);
-        }
-        if self.awaits_note(id, self.note_before_answer(id)) || self.awaits_third_disk(id) {
-            return;
-        }
-        let job = self.jobs.get_mut(&id).expect("it was just there");
-        if let Stage::Answered(result) = std::mem::replace(&mut job.stage, Stage::Run) {
-            self.finish(id, *result);
-        }
-    }
 }
 
 /// A session's node would take the wait for overload, and hold its other clients back.

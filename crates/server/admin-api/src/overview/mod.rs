@@ -10,7 +10,7 @@ mod second_look;
 mod sites;
 #[cfg(test)]
 mod tests;
-mod two_disks;
+pub(crate) mod two_disks;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

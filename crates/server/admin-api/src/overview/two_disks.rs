@@ -4,10 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use candor_disk::DatabaseId;
 use candor_replica::NodeId;
+use prometheus_client::registry::Registry;
 
 use super::Severity::{Attention, Critical};
 use super::{Problem, ProblemKind};
+use crate::Admin;
 use crate::events::troubles::NodeTroubles;
+use crate::metrics::gauges;
 use crate::status::ClusterStatus;
 use crate::words::{count, name_nodes};
 
@@ -45,6 +48,21 @@ pub(super) fn add_problems(
         );
         problems.push(Problem::new(Critical, ProblemKind::TwoDisks, text).of(put_off));
     }
+}
+
+pub(crate) fn add_metrics(registry: &mut Registry, admin: &Admin) {
+    let states = admin.host().copies().databases_on_two_disks();
+    let put_off = states.values().filter(|it| !it.without_room.is_empty());
+    gauges(
+        registry,
+        "databases_on_two_disks",
+        "Databases that are active here, and whose third disks have all failed",
+    )(&vec![], states.len() as f64);
+    gauges(
+        registry,
+        "databases_putting_off_mail",
+        "Those of them that put off new mail, since a stand-in has no room",
+    )(&vec![], put_off.count() as f64);
 }
 
 fn name_databases(databases: &[DatabaseId]) -> String {
