@@ -30,7 +30,7 @@ fn the_cluster_keeps_its_promises_under_every_fault() {
         let least = match path {
             Path::PageLostToLies => 0,
             // `forced.rs` has these.
-            Path::Forced | Path::CommitsGivenUp | Path::CopySetAside => 0,
+            Path::Forced | Path::CommitsGivenUp | Path::CopySetAside | Path::StandInSetAside => 0,
             // And `moving.rs` these.
             Path::MoveFinished
             | Path::MoveCancelled

@@ -25,6 +25,7 @@ pub(super) struct Coordinator {
     room: Room,
     /// While it is there, swaps that finish a move are put in it instead of being made.
     held_swaps: Option<Vec<CoordinatorRequest>>,
+    is_doubted_after_next_swap: bool,
     has_stopped_noting: bool,
     tells_third_parties: bool,
     /// Some record has allowed UIDs to skip.
@@ -53,6 +54,7 @@ impl Coordinator {
             breaks: PerNode::default(),
             room: Room::Plenty,
             held_swaps: None,
+            is_doubted_after_next_swap: false,
             has_stopped_noting: false,
             tells_third_parties: true,
             has_had_skips: false,
@@ -149,6 +151,11 @@ impl Cluster {
         }
     }
 
+    /// As when a node returns, and notices an earlier restore between the next swap and its answer.
+    pub fn notice_restore_after_next_swap(&mut self) {
+        self.coordinator.is_doubted_after_next_swap = true;
+    }
+
     fn restore_coordinator_as(&mut self, generation: u64) {
         self.totals.hit(Path::CoordinatorRestored);
         self.break_watches();
@@ -218,6 +225,10 @@ impl Cluster {
                 .add(Path::SwapAppliedLate, asker.is_none().into());
             self.check_move(&new);
             self.coordinator.state.assignment = new;
+            if std::mem::take(&mut self.coordinator.is_doubted_after_next_swap) {
+                self.back_up_coordinator();
+                self.restore_coordinator_visibly();
+            }
             self.send_hints();
         }
         let Some((run, number)) = asker else {

@@ -14,6 +14,7 @@
 //! `ending.rs` (it recovers, and goes quiet). The first words of a failure say which was broken.
 //!
 //! `single_faults.rs` adds that mail flows while one fault lasts, whichever frames are lost.
+//! `lasting_faults.rs` lets one stay that has begun amid others.
 //!
 //! [`SIMULATION`] draws its faults from the seed. A test can also script a [`Cluster`].
 
@@ -29,6 +30,7 @@ mod health;
 mod history;
 mod identity;
 mod last_resort;
+mod lasting_faults;
 mod liars;
 mod logs;
 mod lost_frames;
@@ -89,4 +91,10 @@ pub const MOVING: Simulation<Totals> = Simulation {
 pub const FORCED: Simulation<Totals> = Simulation {
     example: "forced",
     body: |seed| Cluster::stormy_with_operator(seed).weather(),
+};
+
+/// On three nodes or five, with one fault that stays while all others end.
+pub const LASTING: Simulation<Totals> = Simulation {
+    example: "lasting",
+    body: lasting_faults::run,
 };

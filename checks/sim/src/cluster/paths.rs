@@ -75,6 +75,7 @@ crate::totals::paths! {
     /// Something was held back for an answer that came late.
     AlarmRang,
     StandInSaved,
+    StandInSetAside,
     /// A reply has waited for the coordinator, since no third disk was in reach.
     CommitNoted,
     TailCut,

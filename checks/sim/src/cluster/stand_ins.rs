@@ -3,11 +3,12 @@
 
 use std::io;
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
+use candor_disk::BLOCK_BYTES;
 use candor_replica::{FromStandIn, Input, InstanceId, NodeId, NotedCommit, StandIn, ToStandIn};
 use candor_replica::{STAND_IN_FILES, STAND_IN_LOG_FILES, StandInFiles, records_of_own_epoch};
 use candor_store::sabotage::Sabotage;
@@ -34,6 +35,7 @@ struct FilesOnDisk {
     is_full: Arc<AtomicBool>,
     /// The records that the judge has yet to hear of.
     written: Arc<Mutex<Vec<Bytes>>>,
+    set_aside: Arc<AtomicUsize>,
 }
 
 impl StandInFiles for FilesOnDisk {
@@ -55,6 +57,11 @@ impl StandInFiles for FilesOnDisk {
     fn cut(&mut self, file: usize, length: u64) -> io::Result<()> {
         self.files.cut(file, length)
     }
+
+    fn set_aside(&mut self, file: usize, _: &[candor_store::Run]) -> io::Result<()> {
+        self.set_aside.fetch_add(1, Ordering::Relaxed);
+        self.files.cut(file, 0)
+    }
 }
 
 /// The stand-in of one process.
@@ -75,6 +82,7 @@ impl Desk {
             files: files.clone(),
             is_full: Arc::default(),
             written: Arc::default(),
+            set_aside: Arc::default(),
         };
         let mut stand_in = StandIn::new(
             files.clone(),
@@ -131,6 +139,15 @@ impl Cluster {
         }
     }
 
+    /// As if its disk had dropped the write of a block in the middle of what it holds so far.
+    pub fn drop_write_of_stand_in(&mut self, node: NodeId) {
+        let mut files = self.nodes[node].device.stand_in_files();
+        let file = (files[..STAND_IN_LOG_FILES].iter_mut()).max_by_key(|it| it.len());
+        let file = file.expect("there are two");
+        let start = file.len() / 2 / BLOCK_BYTES * BLOCK_BYTES;
+        file[start..start + BLOCK_BYTES].fill(0);
+    }
+
     pub(super) fn ask_stand_in(&mut self, from: NodeId, to: NodeId, request: ToStandIn) {
         self.pass_in_order(from, to, Local::ToStandIn(from, request));
     }
@@ -149,11 +166,15 @@ impl Cluster {
             return self.tell(node, TRY_HUNG_DISK_EVERY, Local::StandInWrite);
         }
         let is_full = self.nodes[node].device.is_full();
+        let folder = self.nodes[node].device.folder;
         let desk = &mut self.process(node).desk;
         desk.files.is_full.store(is_full, Ordering::Relaxed);
+        desk.stand_in.set_folder(folder);
         let handled = desk.stand_in.handle(std::mem::take(&mut desk.waiting));
         desk.is_writing = false;
         let written = std::mem::take(&mut *desk.files.written.lock().expect("no holder panics"));
+        let set_aside = desk.files.set_aside.swap(0, Ordering::Relaxed);
+        self.totals.add(Path::StandInSetAside, set_aside);
         for mut bytes in written {
             if let Ok(record) = Record::take(&mut bytes, self.swarm.config.identity) {
                 self.logs.note_on_stand_in(node, record.end());

@@ -73,6 +73,19 @@ impl Cluster {
         }
     }
 
+    /// As SIGTERM to the active, and `gap` later to all other nodes.
+    pub fn terminate_all(&mut self, gap: Duration) {
+        let active = self.assignment().active;
+        self.input(active, Input::Stop(Stopping::Soon));
+        self.step_down(active);
+        self.run_for(gap);
+        let mut others = Vec::from_iter(self.other_machines(active));
+        // Those without a copy have nothing to wait for.
+        others.sort_by_key(|it| self.copies().contains(it));
+        self.interrupt(&others);
+        self.interrupt(&[active]);
+    }
+
     /// As SIGTERM.
     pub fn terminate(&mut self, node: NodeId) {
         self.input(node, Input::Stop(Stopping::Soon));

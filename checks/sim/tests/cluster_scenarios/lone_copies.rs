@@ -203,6 +203,34 @@ fn mail_that_it_took_alone_outlasts_two_disks_that_forget() {
 }
 
 #[test]
+fn an_operators_word_does_not_let_it_go_on_without_any_stand_in() {
+    for seed in 0..2 {
+        let cluster = &mut in_two_sites(seed);
+        go_on_alone(cluster, LONE);
+        cluster.stop_noting_commits();
+        cluster.back_up_disk(LONE);
+        cluster.deliver_to(LONE, COLD, 50_000).unwrap();
+        STAND_INS
+            .into_iter()
+            .for_each(|it| cluster.hang_own_files(it));
+        cluster.roll_back_disk(LONE);
+        cluster.start(LONE);
+        for _ in 0..3 {
+            vouch(cluster);
+        }
+        assert_eq!(cluster.active(), None);
+        assert_eq!(
+            waits_for(cluster, LONE),
+            Some(WaitReason::NoStandInOfLoneCopy)
+        );
+        STAND_INS.into_iter().for_each(|it| cluster.free_disk(it));
+        vouch(cluster);
+        assert!(cluster.run_until(10 * SECOND, |it| it.active() == Some(LONE)));
+        cluster.read_inbox(LONE, COLD).unwrap();
+    }
+}
+
+#[test]
 fn it_goes_on_with_notes_while_one_stand_in_is_down() {
     for stand_in in STAND_INS {
         moving_in(in_two_sites, |cluster, _| {

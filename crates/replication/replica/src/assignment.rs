@@ -41,6 +41,12 @@ pub struct Assignment {
     /// run at format level 6.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stand_ins: Option<Box<[NodeId]>>,
+    /// The data folders whose files count for those nodes (I11), from format level 7 on. An entry may outlast its node's turn.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub stand_in_folders: BTreeMap<NodeId, DataFolderId>,
+    /// The latest epoch that was ended on an operator's word, without an answer from one of its stand-ins.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unheard_through: Option<Epoch>,
     /// With two sites: the disks of which each commit and each read needs one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub guarantors: Option<Box<Guarantors>>,
@@ -110,6 +116,8 @@ impl Assignment {
             earlier_timelines: None,
             ackers: copies[1..].to_vec(),
             stand_ins: None,
+            stand_in_folders: BTreeMap::new(),
+            unheard_through: None,
             guarantors: None,
             commit_at_drop: None,
             skips: 0,
@@ -163,7 +171,19 @@ impl Assignment {
 
     /// The highest commit position that the coordinator knows of, given the nodes' notes.
     pub(crate) fn known_commit(&self, noted: NotedCommit) -> NotedCommit {
-        noted.max(self.commit_at_drop.unwrap_or_default())
+        let at_stop = self.clean_stop.as_ref().map(|stop| NotedCommit {
+            timeline: self.timeline.unwrap_or_default(),
+            position: stop.position,
+            unix_seconds: 0,
+        });
+        noted.max(self.commit_at_drop.max(at_stop).unwrap_or_default())
+    }
+
+    /// Whether `node` is a stand-in, and `folder` is known not to be the one in which it saves log.
+    pub(crate) fn is_other_folder(&self, node: NodeId, folder: Option<DataFolderId>) -> bool {
+        let folders = self.stand_in_folders.get(&node).zip(folder);
+        folders.is_some_and(|(&named, folder)| named != folder)
+            && self.stand_ins.iter().flatten().any(|&it| it == node)
     }
 
     pub(crate) fn enrol(&mut self, node: NodeId, instance: InstanceId, folder: DataFolderId) {

@@ -30,7 +30,7 @@ use crate::{
 };
 
 /// How many committed epochs a standing lists. A copy that is further behind cannot be a candidate.
-const EPOCHS_LISTED: usize = 64;
+pub(crate) const EPOCHS_LISTED: usize = 64;
 const MAX_LOG_READS: usize = 16;
 /// About how much log goes into one message.
 pub(crate) const BATCH_BYTES: u64 = 512 << 10;

@@ -190,10 +190,18 @@ impl Coordinator {
             CoordinatorRequest::Swap { new, .. } => {
                 self.written_at = Some(now);
                 let ours = self.proposal.take_if(|(_, proposed)| *proposed == new);
-                if ours.is_some() && reply.assignment == new {
-                    return Answer::Swapped(new);
+                let current = reply.assignment;
+                match ours {
+                    Some(_) if current == new => Answer::Swapped(new),
+                    Some((old, _))
+                        if current == new.clone().as_of(current.generation)
+                            && (old.serving().is_some() && old.epoch == new.epoch)
+                            && old.placement() == new.placement() =>
+                    {
+                        Answer::SwappedAndDoubted(new, current.into())
+                    }
+                    _ => Answer::Current(current),
                 }
-                Answer::Current(reply.assignment)
             }
             CoordinatorRequest::Read => Answer::Current(reply.assignment),
         }
@@ -204,6 +212,9 @@ pub(crate) enum Answer {
     Failed,
     /// The proposal is now the record.
     Swapped(Assignment),
+    /// A working active's proposal became the record, and then some node noticed a restore. That is as if
+    /// the answer had come a moment earlier, and the doubted record had been read since.
+    SwappedAndDoubted(Assignment, Box<Assignment>),
     Current(Assignment),
 }
 

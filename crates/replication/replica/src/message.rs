@@ -10,7 +10,7 @@ use candor_store::{Epoch, EpochId, MapPart, PageId, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::standing::Standing;
-use crate::{EpochHistory, InstanceId, NodeId, Placement};
+use crate::{EpochHistory, FromStandIn, InstanceId, NodeId, Placement, ToStandIn};
 
 /// One attempt to follow. The passive picks it at random, so nothing that was meant for an earlier
 /// attempt, or for an earlier run of the process, is taken for part of this one.
@@ -158,6 +158,10 @@ pub enum Message {
     Undone(Placement),
     /// Answers a leaderless copy that does not know that it, or another, has been replaced.
     Replaced(Placement),
+
+    /// From format level 7 on: a candidate's question for a stand-in that it does not reach, and the answer.
+    ToStandIn(NodeId, ToStandIn),
+    FromStandIn(NodeId, FromStandIn),
 }
 
 /// The answer to a request for pages. The source has checked them, and the receiver checks again.

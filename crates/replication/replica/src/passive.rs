@@ -34,6 +34,8 @@ pub(crate) struct Passive {
     pub succession: Succession,
     /// When it last told the leader that the coordinator is behind, if no answer has come.
     pub warned_at: Option<Duration>,
+    /// The leader asks some stand-in through this copy.
+    pub is_go_between: bool,
 }
 
 enum Stage {
@@ -78,6 +80,7 @@ impl Passive {
             taking_over: None,
             succession: Succession::default(),
             warned_at: None,
+            is_go_between: false,
         }
     }
 

@@ -132,7 +132,7 @@ impl Replica {
             Input::Nodes(nodes) => (cx.sites, cx.nodes) = (crate::Sites::of(&nodes), nodes),
             Input::StandIn(node, answer) => {
                 self.repair.hear_stand_in(cx, node, &answer.0);
-                self.role.hear_stand_in(cx, node, answer.0);
+                self.role.hear_stand_in(cx, node, answer);
             }
             Input::Noted(writer, commit, is_saved) => {
                 if let Role::Active(active) = &mut self.role {

@@ -18,7 +18,7 @@ use crate::invariant::invariant;
 use crate::passive::Passive;
 use crate::stand_in;
 use crate::standing::Standing;
-use crate::{Assignment, Force, InstanceId, Message, NodeId, Notice};
+use crate::{Assignment, Force, FromStandIn, InstanceId, Message, NodeId, Notice};
 
 /// After a failed activation, the other copies get this long to try.
 const UNWILLING_FOR: Duration = Duration::from_secs(2);
@@ -108,9 +108,10 @@ impl Role {
             Self::Passive(passive) => passive.advance(cx),
             Self::Candidate(candidate) => match candidate.advance(cx) {
                 Outcome::Working => {}
-                Outcome::Opened { is_vouched_for } => {
+                Outcome::Opened(permit) => {
                     let mut active = Active::new(cx, candidate.claim.clone());
-                    active.is_vouched_for = is_vouched_for;
+                    active.is_vouched_for = permit.is_vouched_for;
+                    active.has_unheard_stand_in = permit.has_unheard_stand_in;
                     active.admit_fenced(&candidate.heard);
                     *self = Self::Active(Box::new(active));
                     self.advance(cx);
@@ -141,6 +142,10 @@ impl Role {
             }
         }
         match (answer, &mut *self) {
+            (Answer::SwappedAndDoubted(own, current), _) => {
+                self.coordinator_answered(cx, Answer::Swapped(own));
+                self.coordinator_answered(cx, Answer::Current(*current));
+            }
             // An active must learn how its swap ended. A claim can simply be made again.
             (Answer::Failed, Self::Active(_)) => {}
             (Answer::Failed, _) => cx.coordinator.withdraw(),
@@ -208,12 +213,19 @@ impl Role {
         }
     }
 
-    pub fn hear_stand_in(&mut self, cx: &mut Context, node: NodeId, answer: stand_in::Answer) {
+    pub fn hear_stand_in(&mut self, cx: &mut Context, node: NodeId, from: FromStandIn) {
+        let FromStandIn(mut answer, folder) = from;
+        if let stand_in::Answer::Holds { holding, .. } = &mut answer {
+            holding.folder = folder;
+        }
         match self {
             Self::Leaderless(canvass) => canvass.hear_stand_in(cx, node, answer),
             Self::Candidate(candidate) => candidate.hear_stand_in(cx, node, answer),
-            Self::Active(active) => active.hear_stand_in(cx, node, answer),
-            Self::Passive(_) => {}
+            Self::Active(active) => {
+                active.check_folder(cx, node, folder, &mut answer);
+                active.hear_stand_in(cx, node, answer);
+            }
+            Self::Passive(passive) => passive.pass_answer_on(cx, node, FromStandIn(answer, folder)),
         }
     }
 
@@ -320,6 +332,9 @@ impl Role {
             (Self::Candidate(candidate), Message::Log { from: at, records }) => {
                 candidate.fetched(from, at, cx.parse(records).collect());
             }
+            (Self::Candidate(_), Message::FromStandIn(node, answer)) => {
+                self.hear_stand_in(cx, node, answer);
+            }
             (Self::Passive(passive), Message::Log { from: at, records }) => {
                 passive.fetched(cx, from, at, cx.parse(records).collect());
             }
@@ -333,6 +348,7 @@ impl Role {
                     lacks_pages,
                 } => passive.seed(cx, session, index, part, lacks_pages),
                 Message::Diverged { session, remedy } => passive.remedy(cx, session, remedy),
+                Message::ToStandIn(node, request) => passive.pass_question_on(cx, node, request),
                 Message::WillCheckCoordinator => passive.warned_at = None,
                 Message::TakeOver {
                     epoch,

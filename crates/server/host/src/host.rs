@@ -108,6 +108,7 @@ impl Host {
         tokio::spawn(background::note_commits(parts.commit_notes.clone()));
         tokio::spawn(commit_notes::keep_writing(parts.commit_notes.clone()));
         tokio::spawn(stand_in::keep_up(parts.stand_ins.clone()));
+        tokio::spawn(stand_in::watch_data_folder(parts.stand_ins.clone()));
         tokio::spawn(members::ask_about_removals(peers.clone()));
         tokio::spawn(node_numbers::keep_census(parts.node_numbers.clone()));
         tokio::spawn(push::settle_debts(copies.clone()));

@@ -5,6 +5,7 @@
 //! | `db<N>-<time>-diverged` | A whole copy whose log the database does not share |
 //! | `db<N>-<time>-forced` | A copy's log, twin, maps and root before a forced activation, and its pages from beyond the kept log |
 //! | `db<N>-<time>-log` | A file that had taken one of the log's two names, and may have records that the other lacks |
+//! | `db<N>-<time>-stand-in` | A stand-in's file with log that the database has gone on without |
 //!
 //! An entry appears by one rename, so a crash leaves it whole or absent. Only an operator removes
 //! one. Every call here blocks.
@@ -20,7 +21,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use candor_disk::{DatabaseId, Disk, FileId, FileKind};
-use candor_store::{Lsn, PAGE_BYTES, claimed_version};
+use candor_store::{Config, Lsn, PAGE_BYTES, Run, claimed_version};
 use jiff::Timestamp;
 use parking_lot::Mutex;
 
@@ -34,6 +35,8 @@ pub(crate) use reading::read_contents;
 
 const FOLDER: &str = "set-aside";
 const DIVERGED: &str = "diverged";
+/// Such an entry takes no room that its file did not have, so no bound counts it.
+const STAND_IN: &str = "stand-in";
 const MAX_ENTRIES_A_DATABASE: usize = 4;
 const PAGES_A_READ: usize = 256;
 
@@ -116,7 +119,7 @@ impl SetAside {
     pub fn move_copy(&self, disk: &dyn Disk, database: DatabaseId) -> io::Result<PathBuf> {
         self.refresh()?;
         let entries = self.entries();
-        let last = entries.iter().rfind(|(id, _)| *id == database);
+        let last = (entries.iter()).rfind(|it| it.0 == database && !it.1.ends_with(STAND_IN));
         // An earlier attempt may have failed after its rename.
         if let Some((_, entry)) = last
             && !self.copy_folder(database).try_exists()?
@@ -168,6 +171,37 @@ impl SetAside {
         entry.map(Some)
     }
 
+    /// Whether some whole copy here has all that log.
+    pub fn has_log(&self, config: Config, wanted: &[Run]) -> bool {
+        let copies = self.copies(config.database).unwrap_or_default().into_iter();
+        let mut logs = (copies.filter(|it| it.ends_with(DIVERGED)))
+            .filter(|it| self.read_pages(config, it, Vec::new()).is_ok())
+            .filter_map(|it| self.runs(config, &it).ok());
+        logs.any(|log| {
+            (wanted.iter()).all(|run| {
+                log.iter()
+                    .any(|it| it.epoch == run.epoch && it.end >= run.end)
+            })
+        })
+    }
+
+    /// Keeps a stand-in's file, which the caller must then remove, and not overwrite.
+    pub fn keep_stand_in_file(&self, database: DatabaseId, file: &Path) -> io::Result<PathBuf> {
+        self.add(database, STAND_IN, || {
+            let partial = self
+                .folder()
+                .join(format!("partial-{STAND_IN}-db{database}"));
+            // What an interrupted attempt left here is still in the stand-in's file.
+            _ = fs::remove_dir_all(&partial);
+            fs::create_dir(&partial)?;
+            let kept = partial.join("records");
+            fs::hard_link(file, &kept).or_else(|_| fs::copy(file, &kept).map(drop))?;
+            sync(&kept)?;
+            sync(&partial)?;
+            Ok(partial)
+        })
+    }
+
     fn add(
         &self,
         database: DatabaseId,
@@ -177,7 +211,8 @@ impl SetAside {
         let (_adding, folder) = (self.adding.lock(), self.folder());
         self.refresh()?;
         let entries = self.entries().into_iter();
-        if entries.filter(|(id, _)| *id == database).count() >= MAX_ENTRIES_A_DATABASE {
+        let counted = entries.filter(|it| it.0 == database && !it.1.ends_with(STAND_IN));
+        if kind != STAND_IN && counted.count() >= MAX_ENTRIES_A_DATABASE {
             return Err(io::Error::other(format!(
                 "{} already has {MAX_ENTRIES_A_DATABASE} entries of database {database}; move some \
                  elsewhere",

@@ -83,8 +83,8 @@ impl Steering {
         }
     }
 
-    /// Ends once each database that can do without this node has another active. Their preferred
-    /// copies stay the same. The caller bounds the wait.
+    /// Ends once each database that can do without this node has another active, and no activation needs
+    /// it. Their preferred copies stay the same. The caller bounds the wait.
     pub async fn step_down(&self) {
         self.copies.tell_copies(|| Input::Stop(Stopping::Soon));
         let has_successor = |database: &Database| {
@@ -105,7 +105,10 @@ impl Steering {
                 let serving = self.node.assignment(id).and_then(|record| record.serving());
                 serving.is_none_or(|node| node == self.node.me())
             });
-            if leaving.is_empty() {
+            let is_activating = |it: &Database| it.replica().is_amid_activation();
+            if leaving.is_empty()
+                && !(self.copies.values()).any(|copy| copy.inspect(is_activating) == Ok(true))
+            {
                 return;
             }
             tokio::time::sleep(POLL_INTERVAL).await;

@@ -234,6 +234,7 @@ impl Active {
             ..self.assignment.successor()
         };
         next.enrol(cx.me, cx.instance, cx.folder);
+        self.note_unheard_stand_ins(cx, &mut next);
         if !self.is_published() {
             next.guarantors = next.ackers.is_empty().then(Box::default);
         }

@@ -1,6 +1,7 @@
 //! The copy that leads an epoch: it ships the log, and decides what is committed.
 
 mod ackers;
+mod activating;
 mod backlog;
 mod dispatch;
 mod diverged;
@@ -9,6 +10,7 @@ mod lag;
 mod moving;
 mod room;
 mod soundness;
+mod stand_in_folders;
 mod stopping;
 mod successor;
 mod third_disk;
@@ -29,6 +31,7 @@ use feed::{Feed, News};
 use lag::LagClock;
 pub(crate) use moving::FINISH_PROBE_LIFETIME;
 use moving::Mover;
+use stand_in_folders::StandInFolders;
 use third_disk::ThirdDisk;
 use watch::WatchProbe;
 
@@ -52,10 +55,12 @@ pub(crate) struct Active {
     opened: Position,
     /// See [`crate::failover::Permit`].
     pub is_vouched_for: bool,
+    pub has_unheard_stand_in: bool,
     began: Duration,
     feeds: BTreeMap<NodeId, Feed>,
     ackers: Ackers,
     third: ThirdDisk,
+    stand_in_folders: StandInFolders,
     /// The passives that are not fed, because their committed log differs from this one.
     divergences: BTreeMap<NodeId, Divergence>,
     mover: Mover,
@@ -93,9 +98,11 @@ impl Active {
             assignment: claim,
             opened: cx.store.end().position,
             is_vouched_for: true,
+            has_unheard_stand_in: false,
             began: cx.now,
             ackers: Ackers::default(),
             third: ThirdDisk::new(cx.store.committed()),
+            stand_in_folders: StandInFolders::default(),
             divergences: BTreeMap::new(),
             mover: Mover::default(),
             watch_probe: None,
@@ -162,6 +169,7 @@ impl Active {
     pub fn greet(&mut self, node: NodeId) {
         self.feeds.get_mut(&node).map(Feed::greet_now);
         self.probe_again(node);
+        self.stand_in_folders.forget(node);
     }
 
     pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: Message) {
@@ -262,6 +270,7 @@ impl Active {
         self.ship(cx);
         self.revise(cx);
         self.answer_asker(cx);
+        self.record_stand_in_folders(cx);
         // With a passive that keeps up, staying alone means that the coordinator is out of reach
         // from here. It may not be from there.
         let is_alone = self.waiting(cx).is_some() && cx.coordinator.proposal().is_some();
@@ -289,19 +298,6 @@ impl Active {
             self.seek_quicker_disk(cx);
         }
         self.is_published() || !self.is_activation_stuck(cx)
-    }
-
-    fn is_activation_stuck(&self, cx: &Context) -> bool {
-        let progressed = self
-            .feeds
-            .values()
-            .filter(|feed| feed.durable() < Some(self.opened));
-        let progressed = progressed
-            .map(|feed| feed.progressed)
-            .fold(self.began, Duration::max);
-        let acks = self.copy_feeds().filter_map(|(_, feed)| feed.ack);
-        let waits = acks.filter(|ack| ack.disk_works).map(|ack| ack.disk_wait);
-        cx.since(progressed) >= cx.activation_timeout(waits)
     }
 
     /// I6: synced here, on a passive that counts, and on a third disk if one is in reach.

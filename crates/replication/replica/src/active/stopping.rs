@@ -1,8 +1,33 @@
 //! An active whose node stops leaves word of its last commit in the coordinator.
 
+use std::time::Duration;
+
 use super::Active;
 use crate::context::Context;
+use crate::roles::Role;
 use crate::{Assignment, CleanStop, Stopping};
+
+/// A claim that takes longer waits for something that a stopping node cannot give it.
+const PUBLISHED_WITHIN: Duration = Duration::from_secs(2);
+
+impl Role {
+    /// A claim deposes the only copy that could leave word, so the next must be published before anybody goes.
+    pub fn is_amid_activation(&self, cx: &Context) -> bool {
+        let is_unpublished = |record: &Assignment| record.epoch > record.published_epoch;
+        cx.coordinator.proposal().is_some_and(is_unpublished)
+            || match self {
+                Self::Leaderless(_) => false,
+                Self::Passive(passive) => {
+                    !passive.is_caught_up()
+                        && cx.since(passive.began) < PUBLISHED_WITHIN
+                        && (cx.coordinator.known.as_ref())
+                            .is_some_and(|it| it.published_epoch < passive.epoch)
+                }
+                Self::Candidate(candidate) => cx.since(candidate.began) < PUBLISHED_WITHIN,
+                Self::Active(active) => !active.is_published(),
+            }
+    }
+}
 
 impl Context {
     pub fn has_stopped(&self) -> bool {

@@ -1,32 +1,32 @@
 //! A copy that has claimed an epoch: it fences the others, and gathers the best log.
 
+mod fetching;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use candor_store::{Epoch, LogError, Lsn, Position, Record, Run};
+use candor_store::{Epoch, LogError, Position, Record};
 
 use super::confirmations::Confirmations;
 use super::stand_ins::Inquiry;
 use super::{Evidence, Fenced, Heard, Permit, WaitReason, Waiting, rule};
-use crate::context::{Context, Reader};
+use crate::context::Context;
 use crate::invariant::invariant;
-use crate::stand_in::{Answer, Request};
 use crate::standing::{Standing, common_end, end_of};
 use crate::{Assignment, Confirmed, Message, NodeId, Seen};
+use fetching::{Fetch, Source, epoch_at};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
 /// How long the third copy gets to answer, when the rule rests on two restarted disks.
 const GRACE: Duration = Duration::from_secs(2);
 /// How long a well copy gets to answer, when only sick ones have.
 const WELL_COPY_TIMEOUT: Duration = Duration::from_millis(500);
-/// How long a node that is up gets to say what it holds, if the record does not name it as a stand-in.
-const UNNAMED_NODE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) struct Candidate {
     pub claim: Assignment,
     pub heard: Heard,
     pub(super) stand_ins: Inquiry,
-    began: Duration,
+    pub began: Duration,
     progressed: Duration,
     fenced_at: Option<Duration>,
     fetching: Option<Fetch>,
@@ -39,26 +39,10 @@ pub(crate) struct Candidate {
     pub waiting: Option<Waiting>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Source {
-    StandIn(NodeId),
-    Copy(NodeId),
-}
-
-struct Fetch {
-    source: Source,
-    from: Position,
-    /// The chain that the records must lie on.
-    chain: Vec<Run>,
-    asked_at: Duration,
-}
-
 pub(crate) enum Outcome {
     Working,
     /// The store now leads, and its log ends with the record that opens the epoch.
-    Opened {
-        is_vouched_for: bool,
-    },
+    Opened(Permit),
     GaveUp(&'static str),
 }
 
@@ -105,47 +89,6 @@ impl Candidate {
     pub fn confirmed(&mut self, claimed: Epoch, answers: Confirmed, now: Duration) {
         if claimed == self.claim.epoch {
             self.confirmations.take(answers, now);
-        }
-    }
-
-    pub fn hear_stand_in(&mut self, cx: &Context, node: NodeId, answer: Answer) {
-        match answer {
-            Answer::Holds { asker, holding } if asker == (self.claim.epoch, cx.instance) => {
-                self.stand_ins.holdings.entry(node).or_insert(holding);
-            }
-            Answer::Log { from, records } => {
-                // It may hold log of a fork that used the same epoch.
-                let mut end = cx.store.end();
-                let follows = |it: &Record| it.follows(&std::mem::replace(&mut end, it.end()));
-                let records = cx.parse(records).take_while(follows).collect();
-                self.take_records(Source::StandIn(node), from, records);
-            }
-            _ => {}
-        }
-    }
-
-    pub fn fetched(&mut self, copy: NodeId, from: Position, records: Vec<Record>) {
-        self.take_records(Source::Copy(copy), from, records);
-    }
-
-    fn take_records(&mut self, source: Source, from: Position, records: Vec<Record>) {
-        let Some(fetch) = self
-            .fetching
-            .take_if(|it| (it.source, it.from) == (source, from))
-        else {
-            return;
-        };
-        let mut next = from;
-        for record in records {
-            if record.position() != next || epoch_at(&fetch.chain, next) != Some(record.lsn().epoch)
-            {
-                break;
-            }
-            next = record.end().position;
-            self.fetched.push_back(record);
-        }
-        if next == from {
-            self.lacking.insert((source, from));
         }
     }
 
@@ -218,28 +161,12 @@ impl Candidate {
 
     /// Whether silent nodes may have gone on by an operator's word, which the coordinator has forgotten
     /// since. No quorum has heard of that, so only the archive can tell.
-    pub fn may_be_left_behind(&self, cx: &Context) -> bool {
+    fn may_be_left_behind(&self, cx: &Context) -> bool {
         let tally = cx.tally_for_claim(&self.claim);
         tally.is_needed()
             && tally.silent.len() >= 2
             && !tally.has_watched_pair
             && !(self.claim.copies.iter()).all(|node| self.heard.contains_key(node))
-    }
-
-    /// Islands, and the log on stand-ins, end at the records that nobody could produce.
-    fn cut_at_dead_ends(&mut self) {
-        let on_copies = self.heard.values_mut().map(|it| &mut it.islands);
-        let on_stand_ins = self.stand_ins.holdings.values_mut().map(|it| &mut it.runs);
-        for islands in on_copies.chain(on_stand_ins) {
-            for island in islands.iter_mut() {
-                for &(epoch, position) in &self.dead_ends {
-                    if covers(island, epoch, position) {
-                        island.end = position;
-                    }
-                }
-            }
-            islands.retain(|island| island.start < island.end);
-        }
     }
 
     /// Judges what has been heard, and asks the nodes whose answers could change the verdict.
@@ -274,22 +201,43 @@ impl Candidate {
             || evidence.votes.is_excused
             || evidence.votes.latest.is_later_than(&Seen::of(&self.claim));
         let verdict = evidence.judge();
+        self.stand_ins.lacks_log = verdict.is_err();
         match verdict.as_ref().err().map(|it| (it.reason, &it.nodes)) {
-            Some((WaitReason::NoThirdParty, nodes)) => {
+            Some((
+                WaitReason::NoThirdParty
+                | WaitReason::StandInInOtherFolder
+                | WaitReason::NoStandInOfLoneCopy,
+                nodes,
+            )) => {
                 (self.stand_ins).ask(cx, nodes.iter().copied(), &self.claim, true);
-                // A new claim would only meet the same wait, unless a fenced copy has gone meanwhile.
-                if self.heard.keys().all(|&it| cx.reaches(it)) {
-                    self.progressed = cx.now;
-                }
+                self.ask_nodes_of_copies(cx);
+                self.keep_claim(cx);
             }
-            Some((WaitReason::LostLog, _)) => {
+            Some((WaitReason::LostLog, nodes)) => {
+                (self.stand_ins).ask(cx, nodes.iter().copied(), &self.claim, true);
                 self.stand_ins.remember_commit(cx, &self.claim, &self.heard);
                 self.stand_ins.ask_every_node(cx, &self.claim, true);
             }
             None if is_record_unsure => self.stand_ins.ask_every_node(cx, &self.claim, true),
+            None if verdict.as_ref().is_ok_and(|it| it.needs_third_parties) => {
+                self.ask_nodes_of_copies(cx);
+            }
             _ => {}
         }
         verdict
+    }
+
+    /// A new claim would only meet the same wait, unless a fenced copy has gone meanwhile.
+    fn keep_claim(&mut self, cx: &Context) {
+        if self.heard.keys().all(|&it| cx.reaches(it)) {
+            self.progressed = cx.now;
+        }
+    }
+
+    /// One whose copy is out may have saved log while no coordinator could name it.
+    fn ask_nodes_of_copies(&mut self, cx: &mut Context) {
+        let nodes = Vec::from_iter(self.claim.hosts().filter(|&it| cx.reaches(it)));
+        self.stand_ins.ask(cx, nodes, &self.claim, true);
     }
 
     /// Takes the next step towards holding the best log.
@@ -301,28 +249,24 @@ impl Candidate {
         let is_early = cx.since(self.began) < GRACE;
         self.waiting =
             (verdict.as_ref().err().cloned()).filter(|it| !(is_early && it.is_for_votes()));
-        let Permit {
-            chain,
-            is_vouched_for,
-            ..
-        } = match verdict {
+        let permit = match verdict {
             _ if self.awaits_well_copy(cx) => return Outcome::Working,
             Ok(permit) if !permit.wants_third || cx.since(self.began) >= GRACE => permit,
             _ => return Outcome::Working,
         };
 
         cx.store.resume_checkpoints();
-        let next = common_end(&chain, &self.heard[&cx.me].runs);
-        let is_described = chain.first().is_none_or(|first| first.start <= next);
+        let next = common_end(&permit.chain, &self.heard[&cx.me].runs);
+        let is_described = permit.chain.first().is_none_or(|first| first.start <= next);
         if !is_described || cx.cut(next).is_err() {
             return Outcome::GaveUp("its log is too far behind the best");
         }
-        let Some(epoch) = epoch_at(&chain, next) else {
-            if cx.store.end().position != end_of(&chain).1 {
+        let Some(epoch) = epoch_at(&permit.chain, next) else {
+            if cx.store.end().position != end_of(&permit.chain).1 {
                 return Outcome::GaveUp("the copies' logs contradict each other");
             }
             let is_forced = cx.force_behind(&self.claim).is_some();
-            let is_certain = is_vouched_for && !self.may_be_left_behind(cx);
+            let is_certain = permit.is_vouched_for && !self.may_be_left_behind(cx);
             if !(is_certain || is_forced || self.confirmations.are_in_log(cx, self.claim.epoch)) {
                 // The node bounds that wait.
                 if self.confirmations.is_awaited {
@@ -330,79 +274,24 @@ impl Candidate {
                 }
                 return Outcome::Working;
             }
-            if self.stand_ins.awaits_node_in_reach(cx)
-                && cx.since(self.began) < UNNAMED_NODE_TIMEOUT
-            {
+            if self.stand_ins.awaits_node_in_reach(cx) {
                 self.progressed = cx.now;
                 return Outcome::Working;
             }
             return match cx.store.lead(self.claim.epoch) {
-                Ok(()) => Outcome::Opened { is_vouched_for },
+                Ok(()) => Outcome::Opened(permit),
                 Err(LogError::NoRoom) => Outcome::Working,
                 Err(_) => Outcome::GaveUp("its store cannot lead"),
             };
         };
-        self.fetch(cx, chain, epoch, next)
+        self.fetch(cx, permit.chain, epoch, next)
     }
-
-    fn fetch(
-        &mut self,
-        cx: &mut Context,
-        chain: Vec<Run>,
-        epoch: Epoch,
-        from: Position,
-    ) -> Outcome {
-        let holds = |runs: &[Run]| runs.iter().any(|run| covers(run, epoch, from));
-        let copies = self.heard.iter();
-        let copies = copies.filter(|(_, its)| holds(&its.runs) || holds(&its.islands));
-        let stand_ins = (self.stand_ins.holdings.iter()).filter(|(_, its)| holds(&its.runs));
-        let source = (copies.map(|(&node, _)| (node, Source::Copy(node))))
-            .chain(stand_ins.map(|(&node, _)| (node, Source::StandIn(node))))
-            .filter(|&(_, source)| !self.lacking.contains(&(source, from)))
-            .max_by_key(|&(node, source)| (cx.up.contains(&node), !cx.suspects(node), source))
-            .map(|(_, source)| source);
-        let Some(source) = source else {
-            // A copy whose unbroken log goes further has applied those records, and can lead.
-            if self.heard.values().any(|its| holds(&its.runs)) {
-                return Outcome::GaveUp("no copy can send it the log that it lacks");
-            }
-            if self.dead_ends.contains(&(epoch, from)) {
-                return Outcome::GaveUp("the copies' logs contradict each other");
-            }
-            self.dead_ends.push((epoch, from));
-            return Outcome::Working;
-        };
-        match source {
-            Source::Copy(node) if node == cx.me => drop(cx.read_log(Reader::Itself, from)),
-            Source::Copy(node) => cx.send(node, Message::FetchLog { from }),
-            Source::StandIn(node) => {
-                let position = from;
-                cx.ask_stand_in(node, Request::Fetch(Lsn { epoch, position }));
-            }
-        }
-        self.fetching = Some(Fetch {
-            source,
-            from,
-            chain,
-            asked_at: cx.now,
-        });
-        Outcome::Working
-    }
-}
-
-fn covers(run: &Run, epoch: Epoch, position: Position) -> bool {
-    run.epoch == epoch && (run.start..run.end).contains(&position)
-}
-
-fn epoch_at(chain: &[Run], position: Position) -> Option<Epoch> {
-    let run = chain
-        .iter()
-        .find(|run| (run.start..run.end).contains(&position));
-    run.map(|run| run.epoch)
 }
 
 #[cfg(test)]
 mod tests {
+    use candor_store::Run;
+
     use super::*;
 
     #[test]

@@ -158,6 +158,7 @@ impl Canvass {
         let verdict = evidence.judge();
         self.waiting = verdict.as_ref().err().cloned();
         if (self.waiting.as_ref()).is_some_and(|it| it.reason == WaitReason::LostLog) {
+            self.stand_ins.lacks_log = true;
             self.stand_ins.ask_every_node(cx, &claim, false);
         } else if self.waiting.is_some()
             && (heard.len() >= 2 || is_left_alone)

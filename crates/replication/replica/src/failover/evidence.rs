@@ -55,11 +55,13 @@ impl Evidence<'_> {
     /// | The nodes remember copies or a forcing that these do not             | `LaterCopies`         |
     /// | Two nodes are silent after a restore, and may have been forced on    | `MayBeLeftOut`        |
     /// | Too few nodes have saved the claim                                   | `NoQuorum`            |
+    /// | An active that served alone has restarted, and all its stand-ins are silent | `NoStandInOfLoneCopy` |
     /// | A pair has no trusted member, and a node that may have stood in is silent | `NoThirdParty`   |
+    /// | ... or answers from another data folder                              | `StandInInOtherFolder` |
     /// | Otherwise                                                            | the best log          |
     ///
     /// A *pair* is the last active and one of its ackers. An operator's word (`candor coordinator vouch`)
-    /// lifts the last three waits. [`rule::judge`] and [`judge_with_votes`] have the rows in between.
+    /// lifts `MayBeLeftOut`, `NoQuorum` and the last two waits. [`rule::judge`] and [`judge_with_votes`] have the rows in between.
     pub fn judge(&self) -> Result<Permit, Waiting> {
         let (claim, copies) = (self.claim, self.copies);
         let stand_in_log = StandInLog::of(self.stand_ins, claim, copies);
@@ -88,15 +90,22 @@ impl Evidence<'_> {
                 silent.retain(|node| !nodes.contains(node) && !copies.contains_key(node));
                 wait(reason, [nodes, silent].concat())
             }
+            Ok(permit) if permit.needs_third_parties && self.rests_on_one_disk(&silent) => {
+                wait(WaitReason::NoStandInOfLoneCopy, silent)
+            }
             Ok(permit)
                 if permit.needs_third_parties
                     && self.fenced.is_some()
                     && !silent.is_empty()
                     && !self.votes.is_excused =>
             {
-                wait(WaitReason::NoThirdParty, silent)
+                match silent.iter().all(|it| self.is_in_other_folder(*it)) {
+                    true => wait(WaitReason::StandInInOtherFolder, silent),
+                    false => wait(WaitReason::NoThirdParty, silent),
+                }
             }
             Ok(permit) => Ok(Permit {
+                has_unheard_stand_in: permit.needs_third_parties && !silent.is_empty(),
                 wants_third: permit.wants_third && !self.is_left_alone,
                 ..permit
             }),
@@ -111,11 +120,27 @@ impl Evidence<'_> {
             && self.copies.values().all(|its| its.log_end().0 == Epoch(0))
     }
 
+    /// An operator's word lifts a wait that only two forgetful disks would make needful, and no other.
+    fn rests_on_one_disk(&self, silent: &[NodeId]) -> bool {
+        let named = self.claim.stand_ins.as_deref().unwrap_or_default();
+        self.fenced.is_some()
+            && self.claim.serves_alone()
+            && !named.is_empty()
+            && named.iter().all(|it| silent.contains(it))
+    }
+
+    /// Its answer then says nothing of what it has saved. A restored coordinator does not know the folders.
+    fn is_in_other_folder(&self, node: NodeId) -> bool {
+        let folder = self.stand_ins.get(&node).and_then(|it| it.folder);
+        self.claim.is_other_folder(node, folder) && !self.claim.doubted
+    }
+
     fn silent_third_parties(&self) -> Vec<NodeId> {
         let mut nodes = BTreeSet::from_iter(self.claim.nodes_that_may_stand_in());
         // The last active's node has its own files.
         nodes.extend(self.claim.stand_ins.as_ref().map(|_| self.claim.active));
-        nodes.retain(|it| !self.stand_ins.contains_key(it) && !Sabotage::SkipSilentStandIn.is_on());
+        nodes.retain(|&it| !self.stand_ins.contains_key(&it) || self.is_in_other_folder(it));
+        nodes.retain(|_| !Sabotage::SkipSilentStandIn.is_on());
         if let Some(fenced) = &self.fenced {
             nodes.retain(|node| !fenced.removed_nodes.contains(node));
             nodes.extend(&fenced.silent_third_parties);

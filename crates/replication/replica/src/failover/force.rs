@@ -37,7 +37,7 @@ pub struct Loss {
     /// The end of the best unbroken log. Records beyond a hole may add to it.
     pub kept_epoch: Epoch,
     pub kept: Position,
-    /// The highest commit position that the coordinator or an answering copy knows of.
+    /// The highest commit position that anyone in reach knows of.
     pub known_commit: Position,
     pub noted: NotedCommit,
     /// Each copy with the best log lacks pages. Those that no copy has stay lost.
@@ -72,7 +72,7 @@ impl Loss {
         };
         let on_stand_ins = StandInLog::of(stand_ins, &next, heard);
         let with_stand_ins = chain::best_with(&unbroken, &on_stand_ins.runs, known.published_epoch);
-        let known_commit = rule::known_commit(&best, known.known_commit(noted), heard);
+        let known_commit = rule::known_commit(&best, known, noted, heard, &on_stand_ins);
         // A trusted copy holds all that it ever had.
         let with_evidence = heard.iter().filter(|(_, its)| {
             its.has_unread || !its.islands.is_empty() || (!its.trusted && known_commit > kept)
@@ -88,7 +88,7 @@ impl Loss {
             published_epoch: known.published_epoch,
             kept_epoch,
             kept,
-            known_commit: known_commit.max(on_stand_ins.known_commit),
+            known_commit,
             noted,
             lacks_pages: (heard.values())
                 .filter(|its| rank(&its.runs, known.published_epoch) == (kept_epoch, kept))
@@ -183,6 +183,7 @@ impl Force {
                     chain,
                     wants_third,
                     needs_third_parties: false,
+                    has_unheard_stand_in: false,
                     // UIDVALIDITY changes, so only a forgotten count of skips must be made up for.
                     is_vouched_for: !claim.doubted,
                 });

@@ -62,6 +62,7 @@ pub(super) fn judge(
         chain,
         wants_third: false,
         needs_third_parties: end_of_log == EndOfLog::ThreeDisks,
+        has_unheard_stand_in: false,
         is_vouched_for: matches!(end_of_log, EndOfLog::OwnMemory | EndOfLog::Guarantors),
     })
 }

@@ -24,7 +24,10 @@ impl Waiting {
     pub(crate) fn is_for_votes(&self) -> bool {
         matches!(
             self.reason,
-            WaitReason::NoQuorum | WaitReason::MayBeLeftOut | WaitReason::NoThirdParty
+            WaitReason::NoQuorum
+                | WaitReason::MayBeLeftOut
+                | WaitReason::NoThirdParty
+                | WaitReason::StandInInOtherFolder
         )
     }
 }
@@ -121,6 +124,22 @@ pub enum WaitReason {
          it, and neither answers. Check the `data_dir` of these nodes, or start the coordinator"
     )]
     NoFileApart,
+    #[error(
+        "the copies with the newest mail have restarted together, and only these nodes can tell \
+         whether their disks forgot some. They run in other data folders than before; are the \
+         disks mounted? If the old folders are lost, see `candor coordinator vouch`"
+    )]
+    StandInInOtherFolder,
+    #[error(
+        "only the new copy of a move has the newest mail, and it lacks the older log that the \
+         others need. Forcing makes it one of the copies, and keeps all of its mail"
+    )]
+    OnlyOnNewCopy,
+    #[error(
+        "its only copy has restarted, and only these nodes can tell whether its disk forgot mail. \
+         Start one of them, with its disk mounted. If they are lost, force it"
+    )]
+    NoStandInOfLoneCopy,
 }
 
 pub struct Permit {
@@ -130,6 +149,8 @@ pub struct Permit {
     pub wants_third: bool,
     /// Both holders of a commit may have forgotten it, and nothing but a third party can tell.
     pub needs_third_parties: bool,
+    /// One of those is silent, and an operator has vouched for it.
+    pub has_unheard_stand_in: bool,
     /// No UID that a client has seen can be given out again. Mostly, copies that kept running show that.
     pub is_vouched_for: bool,
 }
@@ -230,6 +251,7 @@ pub(super) fn judge(
         is_vouched_for: !assignment.doubted && (untrusted.is_empty() || is_first),
         wants_third: !untrusted.is_empty() && !silent.is_empty(),
         needs_third_parties: !untrusted.is_empty() && !is_end_known && !is_first,
+        has_unheard_stand_in: false,
     })
 }
 
@@ -243,12 +265,12 @@ pub(super) fn best_log(
 ) -> Result<Vec<Run>, Waiting> {
     let wait = |reason, nodes| Err(Waiting { reason, nodes });
     let chain = chain::best_with(heard, &stand_ins.runs, assignment.published_epoch);
-    let noted_commit = assignment.known_commit(noted_commit);
-    if let Some(holders) = unordered_timeline(&chain, assignment, noted_commit, heard) {
+    let recorded = assignment.known_commit(noted_commit);
+    if let Some(holders) = unordered_timeline(&chain, assignment, recorded, heard) {
         return wait(WaitReason::TwoTimelines, holders);
     }
     let (epoch, end) = end_of(&chain);
-    let known_commit = known_commit(&chain, noted_commit, heard).max(stand_ins.known_commit);
+    let known_commit = known_commit(&chain, assignment, noted_commit, heard, stand_ins);
     if epoch < assignment.published_epoch || end < known_commit {
         return wait(WaitReason::LostLog, silent.to_vec());
     }
@@ -316,8 +338,21 @@ pub(super) fn can_resume(assignment: &Assignment, heard: &Heard) -> bool {
 }
 
 /// How far `chain` must go to hold every commit that anyone knows of. Those of an earlier timeline
-/// are either part of it, or were given up.
-pub(super) fn known_commit(chain: &[Run], noted: NotedCommit, heard: &Heard) -> Position {
+/// are either part of it, or were given up. An activation and the preview of a forcing both go by this.
+///
+/// | trace | comes from |
+/// |---|---|
+/// | A note, a clean stop, or the commit when a disk was dropped | the coordinator |
+/// | A position in a log, a root or a leader's word | the copies |
+/// | What a node has confirmed, and the archive's end | the copy that asked for them: see `confirmations` |
+/// | A position in a stand-in's records, or one that it has kept | the stand-ins |
+pub(super) fn known_commit(
+    chain: &[Run],
+    record: &Assignment,
+    noted: NotedCommit,
+    heard: &Heard,
+    stand_ins: &StandInLog,
+) -> Position {
     // An interrupted activation leaves a timeline that `chain` may have passed by.
     let is_on_chain = |its: &&Standing| chain.iter().any(|run| run.epoch == its.log_end().0);
     let timelines = heard.values().filter(is_on_chain).map(|its| its.timeline);
@@ -325,7 +360,7 @@ pub(super) fn known_commit(chain: &[Run], noted: NotedCommit, heard: &Heard) -> 
     let counts = |of| of >= timeline || Sabotage::CommitsOutliveTimeline.is_on();
     let told = heard.values().map(|its| its.told_commit);
     let told = told.filter(|_| !Sabotage::ForgetToldCommit.is_on());
-    let noted = told.fold(noted, NotedCommit::max);
+    let noted = told.fold(record.known_commit(noted), NotedCommit::max);
     let noted = match noted.timeline > timeline {
         // The chain lacks that whole timeline, however long it is.
         true => noted.position.max(end_of(chain).1 + 1),
@@ -335,7 +370,8 @@ pub(super) fn known_commit(chain: &[Run], noted: NotedCommit, heard: &Heard) -> 
     let standings = heard
         .values()
         .filter(|standing| counts(standing.known_commit_epoch()));
-    (standings.map(|standing| standing.known_commit)).fold(noted, Position::max)
+    (standings.map(|standing| standing.known_commit))
+        .fold(noted.max(stand_ins.known_commit), Position::max)
 }
 
 #[cfg(test)]

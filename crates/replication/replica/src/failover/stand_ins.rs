@@ -13,6 +13,10 @@ use crate::standing::common_end;
 use crate::{Assignment, NodeId, NotedCommit};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
+/// While log may be missing, a node that has answered is asked again this often. Its disk may have been mounted.
+const ASK_ANEW_AFTER: Duration = Duration::from_secs(2);
+/// How long a node that is up gets to say what it holds, if the record does not name it as a stand-in.
+const UNNAMED_NODE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The nodes that have said what they hold as stand-ins.
 pub type Holdings = BTreeMap<NodeId, Holding>;
@@ -36,16 +40,33 @@ impl StandInLog {
         };
         let runs = holdings.values().flat_map(|it| &it.runs);
         let commits = holdings.values().flat_map(|it| &it.commits);
-        let commits = commits.filter(|it| counts(it.epoch)).map(|it| it.position);
+        // An epoch that a copy has seen ended by a published one keeps nothing beyond that.
+        let seen = heard.values().map(|its| its.log_end().0).max();
+        let first_open = claim.published_epoch.min(seen.unwrap_or_default());
+        let commits = commits.filter(|it| counts(it.epoch) && it.epoch >= first_open);
+        let commits = commits.map(|it| it.position);
         let mut runs = Vec::from_iter(runs.copied().filter(|it| counts(it.epoch)));
         if !runs.is_empty() && leads_to_a_fork(&runs, heard, claim.published_epoch) {
             runs.clear();
+        }
+        if have_three_disks_gone_back(holdings, claim, heard) {
+            runs.retain(|it| it.epoch < claim.published_epoch);
         }
         Self {
             runs,
             known_commit: commits.max().unwrap_or_default(),
         }
     }
+}
+
+/// Whether the active and both its ackers lack the published epoch, and so do the active's own files. A stand-in
+/// has only the log for which one of them was late, so its records say nothing about where that epoch ends.
+fn have_three_disks_gone_back(holdings: &Holdings, claim: &Assignment, heard: &Heard) -> bool {
+    let has_epoch = |runs: &[Run]| runs.iter().any(|it| it.epoch >= claim.published_epoch);
+    let lacks_epoch = |node| heard.get(node).is_some_and(|its| !has_epoch(&its.runs));
+    claim.ackers.len() >= 2
+        && claim.ackers.iter().chain([&claim.active]).all(lacks_epoch)
+        && !(holdings.get(&claim.active)).is_some_and(|it| has_epoch(&it.runs))
 }
 
 fn latest_epoch(claim: &Assignment, heard: &Heard) -> Epoch {
@@ -70,11 +91,14 @@ fn leads_to_a_fork(runs: &[Run], heard: &Heard, published: Epoch) -> bool {
 #[derive(Default)]
 pub(crate) struct Inquiry {
     pub holdings: Holdings,
-    asked_at: BTreeMap<NodeId, Duration>,
+    /// The answers so far have not been enough.
+    pub lacks_log: bool,
+    /// The first time and the last.
+    asked_at: BTreeMap<NodeId, (Duration, Duration)>,
 }
 
 impl Inquiry {
-    /// Asks those of the nodes that have not answered. With `is_claimed` that fences them too.
+    /// Asks those of the nodes that have not just answered. With `is_claimed` that fences them too.
     pub fn ask(
         &mut self,
         cx: &mut Context,
@@ -84,16 +108,26 @@ impl Inquiry {
     ) {
         let claimed = if is_claimed { claim.epoch } else { Epoch(0) };
         for node in nodes {
-            let is_due = |&at| cx.since(at) >= ASK_AGAIN_AFTER;
+            let pause = match self.holdings.contains_key(&node) {
+                true if self.lacks_log => ASK_ANEW_AFTER,
+                true => continue,
+                false => ASK_AGAIN_AFTER,
+            };
             if cx.needs_three_disks(claim)
-                && cx.reaches(node)
-                && !self.holdings.contains_key(&node)
-                && self.asked_at.get(&node).is_none_or(is_due)
+                && (cx.reaches(node) || is_claimed)
+                && (self.asked_at.get(&node)).is_none_or(|it| cx.since(it.1) >= pause)
             {
-                self.asked_at.insert(node, cx.now);
+                self.asked_at.entry(node).or_insert((cx.now, cx.now)).1 = cx.now;
                 let (asker, fence) = ((claimed, cx.instance), claim.published_epoch..claimed);
-                cx.ask_stand_in(node, Request::Tell { asker, fence });
+                cx.ask_stand_in_by_any_way(node, Request::Tell { asker, fence });
             }
+        }
+    }
+
+    /// A node's first answer stays, unless it now speaks of another folder.
+    pub fn hear(&mut self, node: NodeId, holding: Holding) {
+        if (self.holdings.get(&node)).is_none_or(|it| it.folder != holding.folder) {
+            self.holdings.insert(node, holding);
         }
     }
 
@@ -128,7 +162,11 @@ impl Inquiry {
     }
 
     pub fn awaits_node_in_reach(&self, cx: &Context) -> bool {
-        (self.asked_at.keys()).any(|&node| cx.reaches(node) && !self.holdings.contains_key(&node))
+        self.asked_at.iter().any(|(&node, &(first, _))| {
+            cx.reaches(node)
+                && !self.holdings.contains_key(&node)
+                && cx.since(first) < UNNAMED_NODE_TIMEOUT
+        })
     }
 
     /// Its files may be others when it is back.

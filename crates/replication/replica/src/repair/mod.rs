@@ -205,7 +205,8 @@ impl Repair {
             Answer::Saved { .. }
             | Answer::SavedCommit { .. }
             | Answer::Holds { .. }
-            | Answer::Echo { .. } => {}
+            | Answer::Echo { .. }
+            | Answer::Greeted => {}
         }
     }
 

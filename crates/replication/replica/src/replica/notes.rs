@@ -46,7 +46,13 @@ impl Replica {
 
     /// After [`crate::Stopping::Now`]: whether its node should wait a little longer.
     pub fn owes_word_of_stop(&self) -> bool {
-        matches!(&self.role, Role::Active(active) if active.owes_word_of_stop(&self.cx))
+        self.is_amid_activation()
+            || matches!(&self.role, Role::Active(active) if active.owes_word_of_stop(&self.cx))
+    }
+
+    /// If so, its node should not stop yet.
+    pub fn is_amid_activation(&self) -> bool {
+        self.role.is_amid_activation(&self.cx)
     }
 
     /// For the node's memory, which must have it before it first votes.
@@ -64,12 +70,8 @@ impl Replica {
         matches!(&self.role, Role::Active(active) if active.waiting(&self.cx).is_some())
     }
 
-    /// Whether the answer to [`crate::Action::AskForConfirmed`] should cover the archived log too.
-    pub fn may_be_left_behind(&self) -> bool {
-        matches!(&self.role, Role::Candidate(it) if it.may_be_left_behind(&self.cx))
-    }
-
-    /// Whether it should cover the positions that third parties saved at format level 5.
+    /// Whether the answer to [`crate::Action::AskForConfirmed`] should cover the positions that third parties
+    /// saved at format level 5.
     pub fn asks_for_saved_commits(&self) -> bool {
         matches!(&self.role, Role::Candidate(it) if it.claim.stand_ins.is_none())
     }

@@ -2,10 +2,8 @@
 
 use std::io;
 
-use candor_store::Lsn;
-
 use super::index::FileIndex;
-use super::{Handled, LOG_FILES, Need, STAND_IN_BASE_BYTES, StandIn, StandInFiles};
+use super::{Handled, LOG_FILES, Need, Release, STAND_IN_BASE_BYTES, StandIn, StandInFiles};
 
 /// Unless its log must last, it turns to an empty file at this size.
 const EARLY_TURN_BYTES: u64 = 1 << 20;
@@ -43,10 +41,25 @@ impl<Files: StandInFiles> StandIn<Files> {
                 return Ok(true);
             }
             handled.has_dropped_log = true;
-            self.empty(1 - self.current, false)?;
+            self.give_up(1 - self.current, &Release::up_to(newer.end()), false)?;
         }
         (self.current, self.questions_since_turn) = (1 - self.current, 0);
         Ok(true)
+    }
+
+    /// Empties the file, or sets it aside if the database may have gone on without some of its mail.
+    fn give_up(&mut self, file: usize, release: &Release, keeps_blocks: bool) -> io::Result<()> {
+        let Some(index) = self.index.as_mut().map(|it| &mut it[file]) else {
+            return Ok(());
+        };
+        let given_up = index.stretches.iter().filter(|it| release.has_given_up(it));
+        let given_up = Vec::from_iter(given_up.map(|it| it.run));
+        if given_up.is_empty() {
+            return self.empty(file, keeps_blocks);
+        }
+        self.files.set_aside(file, &given_up)?;
+        *index = FileIndex::default();
+        Ok(())
     }
 
     /// A file that is soon written again keeps the blocks of its last records, since an overwrite needs
@@ -70,8 +83,9 @@ impl<Files: StandInFiles> StandIn<Files> {
         Ok(())
     }
 
-    /// Empties the files that end by `point`. Its position is saved first, unless a file that stays shows as much.
-    pub(super) fn release(&mut self, point: Lsn) -> io::Result<()> {
+    /// Empties the files that end by its point. That is saved first, unless a file that stays shows as much.
+    pub(super) fn release(&mut self, release: &Release) -> io::Result<()> {
+        let point = release.point;
         self.need = Need::Passing;
         let used = self
             .index
@@ -95,6 +109,8 @@ impl<Files: StandInFiles> StandIn<Files> {
             let stale = (0..LOG_FILES).filter(|&it| files[it].has_leftovers && !files[it].is_used);
             going.splice(..0, stale);
         }
-        going.into_iter().try_for_each(|it| self.empty(it, is_busy))
+        going
+            .into_iter()
+            .try_for_each(|it| self.give_up(it, release, is_busy))
     }
 }

@@ -5,13 +5,14 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use candor_store::{Epoch, Identity, Position, Record};
+use candor_store::{Epoch, Identity, Position, Record, Run};
 
 /// The files with records come first. The others have commit positions.
 pub const LOG_FILES: usize = 2;
 pub const FILES: usize = 4;
 /// More than any record.
 const READ_BYTES: u64 = 8 << 20;
+pub(super) const WHOLE_FILE: Range<u64> = 0..u64::MAX;
 
 /// The [`FILES`], numbered from 0, that a node has for one database. Calls may block.
 pub trait StandInFiles {
@@ -24,30 +25,49 @@ pub trait StandInFiles {
 
     /// Removes all but zeros from `length` on. A crash may undo that.
     fn cut(&mut self, file: usize, length: u64) -> io::Result<()>;
+
+    /// Empties a file with records that the database has `given_up`, and keeps those where an operator finds them.
+    fn set_aside(&mut self, file: usize, given_up: &[Run]) -> io::Result<()>;
 }
 
 pub(super) fn parse(mut bytes: Bytes, identity: Identity) -> impl Iterator<Item = Record> {
     std::iter::from_fn(move || Record::take(&mut bytes, identity).ok())
 }
 
-/// A file ends at its first record that is torn or damaged. Returns whether it has any bytes.
+/// Gives `take` each whole record within `range`, with its offset. It searches on beyond damage, since one
+/// lost write says nothing about the later ones. Returns whether the file has any bytes there.
 pub(super) fn read_records(
     files: &mut impl StandInFiles,
     file: usize,
+    range: Range<u64>,
     identity: Identity,
-    mut take: impl FnMut(Record),
+    mut take: impl FnMut(u64, Record),
 ) -> io::Result<bool> {
-    let mut offset = 0;
+    let mut offset = range.start;
     loop {
-        let (bytes, start) = (files.read(file, offset..offset + READ_BYTES)?, offset);
-        let has_bytes = offset > 0 || !bytes.is_empty();
-        for record in parse(bytes, identity) {
-            offset += record.bytes().len() as u64;
-            take(record);
+        let bytes = files.read(file, offset..range.end.min(offset + READ_BYTES))?;
+        let is_last = (bytes.len() as u64) < READ_BYTES;
+        let mut at = 0;
+        let searched = loop {
+            let Some(place) = Record::find(&bytes, at, identity) else {
+                // A header may begin in the last bytes.
+                break at.max(bytes.len().saturating_sub(Record::EMPTY_BYTES as usize));
+            };
+            match Record::take(&mut bytes.slice(place.start..), identity) {
+                Ok(record) => {
+                    take(offset + place.start as u64, record);
+                    at = place.end;
+                }
+                Err(_) if place.end > bytes.len() && place.start > 0 && !is_last => {
+                    break place.start;
+                }
+                Err(_) => at = place.start + Record::EMPTY_BYTES as usize,
+            }
+        };
+        if is_last {
+            return Ok(offset > range.start || !bytes.is_empty());
         }
-        if offset == start {
-            return Ok(has_bytes);
-        }
+        offset += searched as u64;
     }
 }
 
@@ -61,7 +81,7 @@ pub fn records_of_own_epoch(
     let mut records = Vec::new();
     for file in 0..LOG_FILES {
         // After an error the copy may lack records. An activation then waits for these files.
-        _ = read_records(files, file, identity, |record| {
+        _ = read_records(files, file, WHOLE_FILE, identity, |_, record| {
             if record.lsn().epoch == epoch && range.contains(&record.position()) {
                 records.push(record);
             }
@@ -96,5 +116,9 @@ impl StandInFiles for Arc<Mutex<[Vec<u8>; FILES]>> {
     fn cut(&mut self, file: usize, length: u64) -> io::Result<()> {
         self.lock().expect("no holder panics")[file].truncate(length as usize);
         Ok(())
+    }
+
+    fn set_aside(&mut self, _: usize, _: &[Run]) -> io::Result<()> {
+        Err(io::Error::other("memory has no place for it"))
     }
 }

@@ -12,7 +12,7 @@ impl<Files> StandIn<Files> {
     }
 
     pub(super) fn remember_saved(&mut self, answers: &[(NodeId, FromStandIn)]) {
-        for (_, FromStandIn(answer)) in answers {
+        for (_, FromStandIn(answer, _)) in answers {
             if let Answer::Saved {
                 active: (epoch, _),
                 range: Some(range),

@@ -16,7 +16,7 @@ pub(super) struct Stretch {
 #[derive(Clone, Default)]
 pub(super) struct FileIndex {
     pub stretches: Vec<Stretch>,
-    /// Where its whole records end.
+    /// Where its last whole record ends.
     pub bytes: u64,
     /// It has those, or may have part of a record that a crash or an error has torn.
     pub is_used: bool,
@@ -25,11 +25,13 @@ pub(super) struct FileIndex {
 }
 
 impl FileIndex {
-    pub fn add(&mut self, record: &Record) {
+    /// The record lies at `offset`, beyond all that were added before.
+    pub fn add(&mut self, offset: u64, record: &Record) {
         let (epoch, start, end) = (record.lsn().epoch, record.position(), record.end().position);
         match self.stretches.last_mut() {
             Some(last)
                 if (last.run.epoch, last.run.end) == (epoch, start)
+                    && offset == self.bytes
                     && start - last.run.start < BATCH_BYTES =>
             {
                 (last.run.end, last.commit) = (end, last.commit.max(record.commit()));
@@ -41,11 +43,11 @@ impl FileIndex {
                     end,
                     parent: record.parent(),
                 },
-                offset: self.bytes,
+                offset,
                 commit: record.commit(),
             }),
         }
-        self.bytes += end - start;
+        self.bytes = offset + (end - start);
     }
 
     /// All its records lie before this, or are of earlier epochs.

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use candor_store::{Epoch, Lsn, Position, Run};
 use serde::{Deserialize, Serialize};
 
-use super::{Answer, FromStandIn, Holding, Need, Request, ToStandIn};
+use super::{Answer, FromStandIn, Holding, Need, Release, Request, ToStandIn};
 use crate::InstanceId;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,11 +51,12 @@ impl LevelSixRequest {
             } => Some(Self::Save { active, records }),
             Request::Tell { asker, fence } => Some(Self::Tell { asker, fence }),
             Request::Fetch(wanted) => Some(Self::Fetch(wanted)),
-            Request::Release(point) => Some(Self::Release(point)),
+            Request::Release(release) => Some(Self::Release(release.point)),
             Request::SaveCommit { .. }
             | Request::Lend(_)
             | Request::Keep(_)
-            | Request::Probe { .. } => None,
+            | Request::Probe { .. }
+            | Request::Greet => None,
         }
     }
 
@@ -78,13 +79,13 @@ impl From<LevelSixRequest> for ToStandIn {
             },
             LevelSixRequest::Tell { asker, fence } => Request::Tell { asker, fence },
             LevelSixRequest::Fetch(wanted) => Request::Fetch(wanted),
-            LevelSixRequest::Release(point) => Request::Release(point),
+            LevelSixRequest::Release(point) => Request::Release(Release::up_to(point)),
         })
     }
 }
 
 impl LevelSixAnswer {
-    pub fn of(FromStandIn(answer): FromStandIn) -> Option<Self> {
+    pub fn of(FromStandIn(answer, _): FromStandIn) -> Option<Self> {
         match answer {
             Answer::Saved { active, range, .. } => Some(Self::Saved { active, range }),
             Answer::Holds { asker, holding } => Some(Self::Holds {
@@ -94,14 +95,17 @@ impl LevelSixAnswer {
             }),
             Answer::Log { from, records } => Some(Self::Log { from, records }),
             Answer::StillHolds { .. } => Some(Self::StillHolds),
-            Answer::SavedCommit { .. } | Answer::Lent(_) | Answer::Echo { .. } => None,
+            Answer::SavedCommit { .. }
+            | Answer::Lent(_)
+            | Answer::Echo { .. }
+            | Answer::Greeted => None,
         }
     }
 }
 
 impl From<LevelSixAnswer> for FromStandIn {
     fn from(answer: LevelSixAnswer) -> Self {
-        Self(match answer {
+        let answer = match answer {
             LevelSixAnswer::Saved { active, range } => Answer::Saved {
                 active,
                 range,
@@ -127,6 +131,7 @@ impl From<LevelSixAnswer> for FromStandIn {
                 need: Need::Passing,
                 is_full: false,
             },
-        })
+        };
+        Self(answer, None)
     }
 }

@@ -6,16 +6,16 @@ use bytes::Bytes;
 use candor_store::{Epoch, Lsn, Position, Run};
 use serde::{Deserialize, Serialize};
 
-use super::Need;
-use crate::InstanceId;
+use super::{Need, Release};
+use crate::{DataFolderId, InstanceId};
 
 /// From a copy to a node's [`crate::StandIn`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ToStandIn(pub(crate) Request);
 
-/// From a node's [`crate::StandIn`] to a copy.
+/// From a node's [`crate::StandIn`] to a copy, with the data folder that it speaks of. Release 0.5.0 names none.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct FromStandIn(pub(crate) Answer);
+pub struct FromStandIn(pub(crate) Answer, pub(crate) Option<DataFolderId>);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
@@ -39,8 +39,7 @@ pub(crate) enum Request {
     Fetch(Lsn),
     /// For a rebuild, which goes backwards. So it wants the records around this one.
     Lend(Lsn),
-    /// The log up to here is committed, and no longer needed.
-    Release(Lsn),
+    Release(Release),
     /// Why the log cannot be released yet.
     Keep(Need),
     /// For a guarantor's echo.
@@ -48,6 +47,8 @@ pub(crate) enum Request {
         active: (Epoch, InstanceId),
         probe: u64,
     },
+    /// Asks for its data folder.
+    Greet,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -89,11 +90,17 @@ pub(crate) enum Answer {
         probe: u64,
         instance: Option<InstanceId>,
     },
+    Greeted,
 }
 
 impl ToStandIn {
     pub fn is_release(&self) -> bool {
         matches!(self.0, Request::Release(_))
+    }
+
+    /// Whether an activation takes its answer for all that the node has.
+    pub fn is_inquiry(&self) -> bool {
+        matches!(self.0, Request::Tell { .. } | Request::Fetch(_))
     }
 
     /// The records that it carries.
@@ -114,6 +121,9 @@ pub struct Holding {
     pub instance: InstanceId,
     /// The end of the last record that this instance has saved, whatever its files show now.
     pub saved_since_start: Lsn,
+    /// The receiver takes it from the [`FromStandIn`].
+    #[serde(skip)]
+    pub folder: Option<DataFolderId>,
 }
 
 impl Holding {

@@ -9,6 +9,7 @@ mod asking;
 mod commits;
 mod dropping;
 mod files;
+mod given_up;
 mod guarantee;
 mod holders;
 mod index;
@@ -24,10 +25,11 @@ use std::ops::Range;
 use candor_store::sabotage::Sabotage;
 use candor_store::{Epoch, Identity, Lsn, Position, Record};
 
-use crate::{InstanceId, NodeId, SiteId};
+use crate::{DataFolderId, InstanceId, NodeId, SiteId};
 use commits::KeptCommits;
 pub use files::{FILES, LOG_FILES, StandInFiles, records_of_own_epoch};
-use files::{parse, read_records};
+use files::{WHOLE_FILE, parse, read_records};
+pub(crate) use given_up::Release;
 pub(crate) use holders::LogHolders;
 use index::{FileIndex, Stretch};
 pub use level_six::{LevelSixAnswer, LevelSixRequest};
@@ -38,6 +40,8 @@ pub use room::{STAND_IN_BASE_BYTES, stand_in_room};
 
 /// From this format level on, a reply needs three disks.
 pub const THREE_DISK_LEVEL: u64 = 6;
+/// From this one on, the record names the stand-ins' data folders, and a copy may pass questions on to them.
+pub(crate) const STAND_IN_FOLDER_LEVEL: u64 = 7;
 
 /// What an active must know of a node to choose its stand-ins.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -71,6 +75,8 @@ impl NodeInfo {
 pub struct StandIn<Files> {
     files: Files,
     identity: Identity,
+    /// The data folder in which the files lie.
+    folder: Option<DataFolderId>,
     /// For both files of records together.
     room: u64,
     need: Need,
@@ -103,6 +109,7 @@ impl<Files: StandInFiles> StandIn<Files> {
         Self {
             files,
             identity,
+            folder: None,
             room: STAND_IN_BASE_BYTES,
             need: Need::Passing,
             is_full: false,
@@ -119,6 +126,21 @@ impl<Files: StandInFiles> StandIn<Files> {
     /// See [`stand_in_room`]. It keeps at least the newest half of that.
     pub fn set_room(&mut self, bytes: u64) {
         self.room = bytes;
+    }
+
+    /// Call it before each [`Self::handle`]. A disk may have been mounted or unmounted, and has other files.
+    pub fn set_folder(&mut self, folder: DataFolderId) {
+        if self.folder.replace(folder) != Some(folder) {
+            self.forget_files();
+        }
+    }
+
+    pub fn forget_files(&mut self) {
+        (self.index, self.commits) = Default::default();
+    }
+
+    pub fn has_unread_files(&self) -> bool {
+        self.index.is_none()
     }
 
     pub fn held_bytes(&self) -> u64 {
@@ -152,7 +174,7 @@ impl<Files: StandInFiles> StandIn<Files> {
             need: self.need,
             is_full: self.is_full,
         };
-        Some(FromStandIn(question))
+        Some(FromStandIn(question, self.folder))
     }
 
     /// All records among the requests share one write. While its files cannot be read it tells an
@@ -180,7 +202,10 @@ impl<Files: StandInFiles> StandIn<Files> {
         }
         for (asker, ToStandIn(request)) in others {
             match self.answer(request) {
-                Ok(answer) => (handled.answers).extend(answer.map(|it| (asker, FromStandIn(it)))),
+                Ok(answer) => {
+                    let answer = answer.map(|it| (asker, FromStandIn(it, self.folder)));
+                    handled.answers.extend(answer);
+                }
                 Err(error) => handled.error = Some(error),
             }
         }
@@ -199,15 +224,15 @@ impl<Files: StandInFiles> StandIn<Files> {
         }
         let mut files = <[FileIndex; LOG_FILES]>::default();
         for (number, index) in files.iter_mut().enumerate() {
-            index.is_used =
-                read_records(&mut self.files, number, self.identity, |it| index.add(&it))?;
+            let add = |offset, record| index.add(offset, &record);
+            index.is_used = read_records(&mut self.files, number, WHOLE_FILE, self.identity, add)?;
         }
         self.commits = KeptCommits::read(&mut self.files, self.identity)?;
         if files.iter().any(|it| it.is_used) {
             // Until the active says otherwise.
             self.need = Need::Lasting;
         }
-        self.current = usize::from(files[1].last_commit() > files[0].last_commit());
+        self.current = usize::from(files[1].end() > files[0].end());
         self.index = Some(files);
         Ok(())
     }
@@ -254,7 +279,9 @@ impl<Files: StandInFiles> StandIn<Files> {
                 range,
                 instance,
             };
-            handled.answers.push((asker, FromStandIn(saved)));
+            handled
+                .answers
+                .push((asker, FromStandIn(saved, self.folder)));
         }
     }
 
@@ -270,7 +297,7 @@ impl<Files: StandInFiles> StandIn<Files> {
                 self.questions_since_turn = 0;
             }
             self.files.write(self.current, index.bytes, &bytes)?;
-            records.iter().for_each(|record| index.add(record));
+            records.iter().for_each(|it| index.add(index.bytes, it));
         }
         Ok(true)
     }
@@ -322,7 +349,8 @@ impl<Files: StandInFiles> StandIn<Files> {
                     instance,
                 }))
             }
-            Request::Release(point) => self.release(point).map(|()| None),
+            Request::Release(release) => self.release(&release).map(|()| None),
+            Request::Greet => Ok(Some(Answer::Greeted)),
             Request::Keep(need) => {
                 self.need = need;
                 Ok(None)
@@ -330,16 +358,16 @@ impl<Files: StandInFiles> StandIn<Files> {
         }
     }
 
-    /// A record may have been sent twice, so every stretch that has it is tried.
+    /// A record may have been sent twice, so every stretch that has it is tried. Those that the disk has lost are left out.
     fn records_around(&mut self, wanted: Lsn) -> io::Result<Vec<Record>> {
         for (number, index) in self.index.iter().flatten().enumerate() {
             for &Stretch { run, offset, .. } in &index.stretches {
                 if run.epoch != wanted.epoch || !(run.start..run.end).contains(&wanted.position) {
                     continue;
                 }
-                let end = offset + (run.end - run.start);
-                let bytes = self.files.read(number, offset..end)?;
-                let records = Vec::from_iter(parse(bytes, self.identity));
+                let (place, mut records) = (offset..offset + (run.end - run.start), Vec::new());
+                let take = |_, record| records.push(record);
+                read_records(&mut self.files, number, place, self.identity, take)?;
                 if records.iter().any(|it| it.lsn() == wanted) {
                     return Ok(records);
                 }

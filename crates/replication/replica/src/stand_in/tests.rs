@@ -1,6 +1,7 @@
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
+use candor_store::Run;
 
 use super::*;
 use crate::InstanceId;
@@ -65,6 +66,10 @@ fn tell(stand_in: &mut StandIn<impl StandInFiles>, fence: Range<Epoch>) -> Optio
         Answer::Holds { holding, .. } => Some(holding),
         _ => None,
     }
+}
+
+fn release(point: Lsn) -> Request {
+    Request::Release(Release::up_to(point))
 }
 
 fn held(stand_in: &mut StandIn<Memory>) -> Vec<Range<Position>> {
@@ -134,10 +139,10 @@ fn a_file_goes_only_once_all_of_it_is_on_every_copy() {
         position,
     };
     for point in [log[2].lsn(), stale] {
-        ask(&mut stand_in, Request::Release(point));
+        ask(&mut stand_in, release(point));
         assert!(stand_in.question_for_active().is_some());
     }
-    ask(&mut stand_in, Request::Release(Lsn { epoch, position }));
+    ask(&mut stand_in, release(Lsn { epoch, position }));
     assert!(stand_in.question_for_active().is_none());
     assert!(files.lock().unwrap()[0].is_empty());
 }
@@ -152,7 +157,7 @@ fn the_position_of_dropped_records_outlasts_a_restart_and_a_torn_save() {
     for (number, pair) in log.windows(2).enumerate() {
         let mut stand_in = start(&files, u64::MAX);
         save(&mut stand_in, &pair[..1]);
-        ask(&mut stand_in, Request::Release(pair[1].lsn()));
+        ask(&mut stand_in, release(pair[1].lsn()));
         assert_eq!(held(&mut stand_in), []);
         files.lock().unwrap()[LOG_FILES + (number + 1) % 2].truncate(50);
         assert_eq!(known(&files), Some(pair[1].lsn()));
@@ -192,7 +197,7 @@ fn a_trickle_of_records_does_not_keep_older_ones_from_their_release() {
     for (number, record) in log.chunks(1).enumerate() {
         save(&mut stand_in, record);
         stand_in.question_for_active();
-        ask(&mut stand_in, Request::Release(record[0].lsn()));
+        ask(&mut stand_in, release(record[0].lsn()));
         let oldest = &log[number.saturating_sub(dropping::EARLY_TURN_QUESTIONS as usize)];
         assert!(held(&mut stand_in)[0].start >= oldest.position());
         // A restart finds even the bytes that have yet to be overwritten.
@@ -200,7 +205,7 @@ fn a_trickle_of_records_does_not_keep_older_ones_from_their_release() {
         assert!(held(&mut start(&files, u64::MAX))[0].start >= oldest.position());
     }
     let (epoch, position) = (EPOCH, span(&log).end);
-    ask(&mut stand_in, Request::Release(Lsn { epoch, position }));
+    ask(&mut stand_in, release(Lsn { epoch, position }));
     assert!(files.lock().unwrap()[..LOG_FILES].iter().all(Vec::is_empty));
 }
 
@@ -230,7 +235,7 @@ fn a_torn_record_is_erased_too() {
     let mut stand_in = start(&files, u64::MAX);
     assert_eq!(held(&mut stand_in), []);
     assert!(stand_in.question_for_active().is_some());
-    ask(&mut stand_in, Request::Release(log[0].lsn()));
+    ask(&mut stand_in, release(log[0].lsn()));
     assert!(files.lock().unwrap()[0].is_empty());
 }
 
@@ -257,6 +262,10 @@ impl StandInFiles for Unreadable {
     fn cut(&mut self, _: usize, _: u64) -> io::Result<()> {
         panic!("a file that could not be read was cut");
     }
+
+    fn set_aside(&mut self, file: usize, _: &[Run]) -> io::Result<()> {
+        self.cut(file, 0)
+    }
 }
 
 #[test]
@@ -264,4 +273,90 @@ fn files_that_cannot_be_read_are_not_taken_for_empty_ones() {
     let mut stand_in = StandIn::new(Unreadable, Identity([1; 16]), InstanceId(0));
     assert!(!save(&mut stand_in, &log(1, true)));
     assert!(tell(&mut stand_in, Range::default()).is_none());
+}
+
+#[test]
+fn a_lost_write_hides_no_later_record_and_none_is_written_over() {
+    let log = log(7, true);
+    let bytes = log[0].bytes().len();
+    for lost in [
+        2 * bytes..3 * bytes,
+        2 * bytes..2 * bytes + 8,
+        3 * bytes - 8..3 * bytes,
+    ] {
+        let files = Memory::default();
+        let mut running = start(&files, u64::MAX);
+        save(&mut running, &log[..6]);
+        files.lock().unwrap()[0][lost].fill(0xff);
+        let mut restarted = start(&files, u64::MAX);
+        for stand_in in [&mut running, &mut restarted] {
+            let Some(Answer::Log { records, .. }) = ask(stand_in, Request::Fetch(log[3].lsn()))
+            else {
+                panic!("no log came");
+            };
+            assert!(records.iter().eq(log[3..6].iter().map(Record::bytes)));
+        }
+        assert!(save(&mut restarted, &log[6..]));
+        let found = held(&mut start(&files, u64::MAX));
+        assert_eq!(found, [span(&log[..2]), span(&log[3..])]);
+    }
+}
+
+#[test]
+fn records_are_found_wherever_they_lie_in_a_long_file() {
+    let log = log(2, true);
+    let bytes = log[0].bytes().len();
+    // One read takes 8 MiB.
+    for offset in ((8 << 20) - 2 * bytes..(8 << 20) + 16)
+        .step_by(24)
+        .chain([20 << 20])
+    {
+        let mut files = Memory::default();
+        let records = Vec::from_iter(log.iter().map(|it| it.bytes().clone()));
+        files.write(0, offset as u64, &records).unwrap();
+        assert_eq!(held(&mut start(&files, u64::MAX)), [span(&log)], "{offset}");
+    }
+}
+
+#[test]
+fn it_reads_its_files_again_in_another_folder() {
+    let (files, log) = (Memory::default(), log(2, true));
+    let mut stand_in = start(&files, u64::MAX);
+    stand_in.set_folder(DataFolderId(1));
+    assert_eq!(held(&mut stand_in), []);
+    save(&mut start(&files, u64::MAX), &log);
+    stand_in.set_folder(DataFolderId(2));
+    assert_eq!(held(&mut stand_in), [span(&log)]);
+}
+
+#[test]
+fn only_a_tail_that_cannot_have_been_confirmed_is_erased() {
+    let log = log(4, true);
+    // These files refuse to set anything aside, so what is not erased stays.
+    let is_erased = |next_epoch: u32, kept_records: usize, unheard_through| {
+        let mut stand_in = start(&Memory::default(), u64::MAX);
+        save(&mut stand_in, &log);
+        let (epoch, end) = (Epoch(next_epoch), span(&log[..kept_records]).end);
+        let kept = Run {
+            epoch: EPOCH,
+            start: Position::START,
+            end,
+            parent: Epoch(0),
+        };
+        let release = Release {
+            point: Lsn {
+                epoch,
+                position: end + 1000,
+            },
+            kept: vec![kept],
+            unheard_through,
+        };
+        ask(&mut stand_in, Request::Release(release));
+        held(&mut stand_in).is_empty()
+    };
+    let forced = 1 + Epoch::TIMELINE_GAP;
+    assert!(is_erased(2, 3, None) && is_erased(forced, 4, Some(EPOCH)));
+    assert!(!is_erased(forced, 3, None), "a forcing gave it up");
+    assert!(!is_erased(2, 3, Some(EPOCH)), "an operator vouched for it");
+    assert!(!is_erased(2, 2, None), "the last record shows a commit");
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use candor_disk::DatabaseId;
+use candor_disk::{DatabaseId, DiskSpace};
 use candor_host::DiskNumber;
 use candor_replica::NodeId;
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,8 @@ pub struct NodeTroubles {
     pub oauth_problem: Option<String>,
     /// Since it started, also in the copies that it no longer has.
     pub pages_repaired: u64,
+    /// See `StandIns::nearly_full_data_folder`.
+    pub nearly_full_data_folder: Option<DiskSpace>,
 }
 
 impl Events {
@@ -37,6 +39,7 @@ impl Events {
             disks_that_kept_lying: self.host.disks().disks_that_kept_lying(),
             oauth_problem: self.oauth_keys.as_ref().and_then(|it| it.problem()),
             pages_repaired: self.host.node().pages_repaired(),
+            nearly_full_data_folder: self.host.stand_ins().nearly_full_data_folder(),
         }
     }
 

@@ -106,6 +106,12 @@ fn of_copies(database: &DatabaseStatus, up: &BTreeSet<NodeId>) -> Vec<Problem> {
 }
 
 pub(super) fn describe_set_aside(id: DatabaseId, node: NodeId, path: &str) -> String {
+    if path.ends_with("-stand-in") {
+        return format!(
+            "ALARM: database {id}, on node {node}: {path} has a stand-in's log, which may hold \
+             mail that the database gave up. No command reads it. Move it to a safe place."
+        );
+    }
     format!(
         "ALARM: database {id}, on node {node}: {path} may hold mail that the database gave up. \
          See `candor incidents` and `candor database put-back`, then move it elsewhere."

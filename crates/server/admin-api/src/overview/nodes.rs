@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use bytesize::ByteSize;
 use candor_disk::DatabaseId;
 use candor_replica::NodeId;
 use serde::{Deserialize, Serialize};
@@ -83,6 +84,16 @@ pub(super) fn add_own_reports(
         let elsewhere = own.pages_repaired.saturating_sub(node.pages.pages_repaired);
         node.pages.pages_repaired += elsewhere;
         node.pages.pages_detected += elsewhere;
+        if let Some(space) = own.nearly_full_data_folder {
+            let text = format!(
+                "ALARM: node {}: the disk of its data_dir is nearly full, with {} of {} free. It \
+                 has the node's events and votes, and the log that it saves as a stand-in.",
+                node.id,
+                ByteSize(space.free_bytes),
+                ByteSize(space.total_bytes)
+            );
+            problems.push(Problem::new(Attention, ProblemKind::DiskFull, text).on(node.id));
+        }
         if let Some(problem) = &own.oauth_problem {
             let text = format!("Node {}: {problem}", node.id);
             problems.push(Problem::new(Attention, ProblemKind::OauthKeys, text).on(node.id));

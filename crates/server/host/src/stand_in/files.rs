@@ -5,17 +5,22 @@ use std::fs::{self, File, OpenOptions};
 use std::io::{self, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use candor_disk::{BLOCK_BYTES, DatabaseId, RecordFile};
 use candor_replica::{STAND_IN_FILES, STAND_IN_LOG_FILES, StandInFiles};
+use candor_store::{Config, Run};
+
+use crate::volume::Volumes;
 
 const FOLDER: &str = "stand-in";
 const COMMITS_FOLDER: &str = "commits";
 
 pub(super) struct Files {
     data_folder: PathBuf,
-    database: DatabaseId,
+    volumes: Arc<Volumes>,
+    config: Config,
     /// Whether this process has synced each file's name.
     is_named: [bool; STAND_IN_FILES],
     /// The file of records that was written last.
@@ -23,10 +28,11 @@ pub(super) struct Files {
 }
 
 impl Files {
-    pub fn new(data_folder: &Path, database: DatabaseId) -> Self {
+    pub fn new(data_folder: &Path, volumes: Arc<Volumes>, config: Config) -> Self {
         Self {
             data_folder: data_folder.to_owned(),
-            database,
+            volumes,
+            config,
             is_named: [false; STAND_IN_FILES],
             open: None,
         }
@@ -40,7 +46,7 @@ impl Files {
     }
 
     fn path(&self, file: usize) -> PathBuf {
-        let name = format!("db{}-{}", self.database.0, ["a", "b"][file % 2]);
+        let name = format!("db{}-{}", self.config.database.0, ["a", "b"][file % 2]);
         self.folder(file).join(name)
     }
 
@@ -108,6 +114,27 @@ impl StandInFiles for Files {
             true => opened.set_len(length),
             false => Ok(()),
         }
+    }
+
+    fn set_aside(&mut self, file: usize, given_up: &[Run]) -> io::Result<()> {
+        // A former active's copy has gone there before.
+        let (config, volumes) = (self.config, self.volumes.all());
+        if (volumes.iter()).any(|it| it.set_aside.has_log(config, given_up)) {
+            return self.cut(file, 0);
+        }
+        let (database, path) = (config.database, self.path(file));
+        let volume = self.volumes.first_mounted();
+        let volume =
+            volume.ok_or_else(|| io::Error::other("no disk can take what it must set aside"))?;
+        let entry = volume.set_aside.keep_stand_in_file(database, &path)?;
+        self.open.take_if(|it| it.0 == file);
+        fs::remove_file(&path)?;
+        tracing::error!(
+            "database {database}: this node has log as a stand-in that the database has gone on \
+             without. It may be confirmed mail, and is kept in {}",
+            entry.display()
+        );
+        File::open(self.folder(file))?.sync_all()
     }
 }
 

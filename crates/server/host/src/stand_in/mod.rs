@@ -1,6 +1,7 @@
 //! Runs this node's part as a stand-in. The rules are in [`candor_replica::StandIn`].
 
 mod files;
+mod space;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -25,6 +26,7 @@ use crate::peers::Peers;
 use crate::volume::Volumes;
 use crate::wire::Frame;
 use files::Files;
+pub(crate) use space::watch_data_folder;
 
 const ASK_ACTIVE_EVERY: Duration = Duration::from_secs(1);
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -52,6 +54,8 @@ struct State {
     waiting_bytes: usize,
     /// The sum of the workers' `measured_bytes`.
     held_bytes: u64,
+    /// Set while the data folder's disk is nearly full, if it is none of the mail disks.
+    short_disk: Option<DiskSpace>,
 }
 
 /// One database's stand-in, and the requests that wait for it.
@@ -116,10 +120,18 @@ impl StandIns {
 
     /// For the opening of this node's copy. It blocks when it is called.
     pub(crate) fn own_files(&self, database: DatabaseId) -> Box<OtherFile> {
-        let (folder, identity) = (self.node.data_folder.clone(), self.node.identity(database));
+        let (files, identity) = (
+            Mutex::new(self.files(database)),
+            self.node.identity(database),
+        );
         Box::new(move |epoch, range| {
-            records_of_own_epoch(&mut Files::new(&folder, database), identity, epoch, range)
+            records_of_own_epoch(&mut *files.lock(), identity, epoch, range)
         })
+    }
+
+    fn files(&self, database: DatabaseId) -> Files {
+        let config = self.node.store_config(database);
+        Files::new(&self.node.data_folder, self.volumes.clone(), config)
     }
 
     /// The databases whose log is still in its files after a wait for their release.
@@ -172,10 +184,9 @@ impl StandIns {
             return;
         }
         let desk = state.by_database.entry(database).or_insert_with(|| {
-            let files = Files::new(&self.node.data_folder, database);
             let worker = Worker {
                 stand_in: StandIn::new(
-                    files,
+                    self.files(database),
                     self.node.identity(database),
                     InstanceId(crate::random()),
                 ),
@@ -212,19 +223,7 @@ impl StandIns {
             requests.retain(|(asker, it)| {
                 !it.is_release() || *asker == self.node.me() || !self.may_copy_need_files(database)
             });
-            // A bare mount point must not pass for files that hold nothing.
-            let error = match (self.node.identify_folder)() {
-                Ok(_) => {
-                    self.measure_room(&mut worker, requests.is_empty());
-                    let handled = candor_ring::urgently(|| worker.stand_in.handle(requests));
-                    worker.note_room(database, handled.has_dropped_log);
-                    for (asker, answer) in handled.answers {
-                        self.answer_as_stand_in(asker, database, answer);
-                    }
-                    handled.error.map(|it| it.to_string())
-                }
-                Err(error) => Some(error),
-            };
+            let error = self.handle(database, &mut worker, requests).err();
             if let Some(error) = error.as_ref().filter(|_| !worker.has_failed) {
                 tracing::warn!(
                     "database {database}: this node cannot use its files in stand-in/ ({error}). \
@@ -242,6 +241,30 @@ impl StandIns {
                 return;
             }
         }
+    }
+
+    /// Each answer names its data folder, so that a bare mount point cannot pass for files that hold nothing.
+    fn handle(
+        self: &Arc<Self>,
+        database: DatabaseId,
+        worker: &mut Worker,
+        requests: Vec<(NodeId, ToStandIn)>,
+    ) -> Result<(), String> {
+        let folder = (self.node.identify_folder)()?;
+        worker.stand_in.set_folder(folder);
+        self.measure_room(worker, requests.is_empty());
+        let reads_files =
+            worker.stand_in.has_unread_files() || requests.iter().any(|it| it.1.is_inquiry());
+        let handled = candor_ring::urgently(|| worker.stand_in.handle(requests));
+        if reads_files && (self.node.identify_folder)() != Ok(folder) {
+            worker.stand_in.forget_files();
+            return Err("its data folder was replaced while they were read".into());
+        }
+        worker.note_room(database, handled.has_dropped_log);
+        for (asker, answer) in handled.answers {
+            self.answer_as_stand_in(asker, database, answer);
+        }
+        handled.error.map_or(Ok(()), |it| Err(it.to_string()))
     }
 
     /// A former active's copy may lack the end of its own log until it has opened. After a forcing, that
@@ -337,7 +360,11 @@ impl State {
 /// Asks the actives whether the records can go, and keeps the copies' list of the nodes current.
 pub(crate) async fn keep_up(stand_ins: Arc<StandIns>) {
     let (mut is_listed, mut told) = (false, Arc::from([]));
+    let mut listed_in = None;
     loop {
+        // A disk that has been mounted may have files of any database.
+        let folder_id = stand_ins.volumes.last_data_folder();
+        is_listed &= std::mem::replace(&mut listed_in, folder_id) == folder_id;
         let nodes = stand_ins.node_infos();
         if nodes != told {
             stand_ins.copies.tell_copies(|| Input::Nodes(nodes.clone()));

@@ -18,6 +18,17 @@ pub struct DiskSearch {
 }
 
 impl Volumes {
+    /// As it was last identified.
+    pub fn last_data_folder(&self) -> Option<candor_replica::DataFolderId> {
+        *self.data_folder_id.borrow()
+    }
+
+    /// The first disk that is mounted. It blocks.
+    pub fn first_mounted(&self) -> Option<std::sync::Arc<Volume>> {
+        let is_data_folder = |it: &Volume| it.path == self.data_folder;
+        (self.all().into_iter()).find(|it| is_data_folder(it) || self.identify(it).is_ok())
+    }
+
     /// It blocks.
     fn search(&self, volume: &Volume) -> Result<(), String> {
         let is_there = || volume.path == self.data_folder || self.identify(volume).is_ok();

@@ -1,15 +1,12 @@
 //! Reading records back from the ring. Every record names its own place, so it can be checked
 //! without its neighbours.
 
-use std::mem::offset_of;
-
 use bytes::{Buf, Bytes};
 use candor_disk::{BLOCK_BYTES, FileId, FileKind};
-use memchr::memmem;
 
 use super::record::{ALIGNMENT, HEADER_BYTES};
 use super::{Record, Run};
-use crate::envelope::{self, Envelope};
+use crate::envelope;
 use crate::routine::Io;
 use crate::{Config, Damage, Finding, Position};
 
@@ -156,12 +153,8 @@ impl<'a> Cursor<'a> {
             self.skip(ring - self.at.0 % ring);
         } else {
             let last = self.window.len().saturating_sub(HEADER_BYTES);
-            let kinds = memmem::find_iter(&self.window, &envelope::RECORD);
-            let next = kinds
-                .filter_map(|kind| kind.checked_sub(offset_of!(Envelope, kind)))
-                .filter(|&start| start > 0 && start.is_multiple_of(ALIGNMENT))
-                .find(|&start| Record::claim(&self.window[start..], self.config.identity).is_some())
-                .unwrap_or((last + 1).next_multiple_of(ALIGNMENT));
+            let next = Record::find(&self.window, ALIGNMENT, self.config.identity)
+                .map_or((last + 1).next_multiple_of(ALIGNMENT), |it| it.start);
             self.skip(next as u64);
         }
     }

@@ -10,8 +10,11 @@
 //! mark has a nonce in that place.
 
 use std::collections::BTreeMap;
+use std::mem::offset_of;
+use std::ops::Range;
 
 use bytes::Bytes;
+use memchr::memmem;
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
@@ -89,6 +92,17 @@ impl Record {
         let header = Header::ref_from_prefix(bytes).ok()?.0;
         let ours = header.envelope.kind == envelope::RECORD && envelope::is_ours(bytes, identity);
         ours.then(|| (header.lsn(), header.envelope.length.get() as usize))
+    }
+
+    /// The next place from `from` on at which a header that we wrote begins, with the length that it claims.
+    /// The record may be damaged, or end beyond `bytes`.
+    pub fn find(bytes: &[u8], from: usize, identity: Identity) -> Option<Range<usize>> {
+        let kinds = memmem::find_iter(bytes.get(from..)?, &envelope::RECORD);
+        kinds
+            .filter_map(|kind| kind.checked_sub(offset_of!(Envelope, kind)))
+            .map(|start| from + start)
+            .filter(|start| start.is_multiple_of(ALIGNMENT))
+            .find_map(|start| Some(start..start + Self::claim(&bytes[start..], identity)?.1))
     }
 
     fn header(&self) -> &Header {

@@ -57,7 +57,8 @@ impl Active {
             Some(point) if point >= first_end => {
                 cx.holders.forget(node);
                 self.note_room_of(node, false);
-                cx.ask_stand_in(node, Request::Release(point));
+                let release = self.release_up_to(cx, point);
+                cx.ask_stand_in(node, Request::Release(release));
             }
             _ if need != told => cx.ask_stand_in(node, Request::Keep(need)),
             _ => {}

@@ -1,0 +1,16 @@
+# An unmounted stand-in said that it had nothing
+
+**Found by** a review of the design, and then by the tester of the core. After a power cut in which two disks forgot a message, the stand-in started on a bare mount point. Its answer ended the wait, and it erased the mail once its disk was back.
+
+**Cause.** The record named a stand-in by its node alone. And a stand-in read its files only once, whatever was mounted later.
+
+**Fix.** Each answer names its data folder. The active asks for it, records it, and takes log that was saved in another for refused. An activation treats an answer from another folder as silence, says so, and asks again every 2 s.
+A stand-in reads its files again when the folder changes.
+
+We first thought of a mark in the folder, which needs no write to etcd. But a folder without the mark may also be one that the active had not reached yet, so the record would have needed a flag anyway.
+
+**Cost.** One more write to etcd when a stand-in is named. After a power cut, a stand-in with a new disk needs `coordinator vouch`, like a dead one. It holds from format level 7 on.
+
+**What is left.** For the round trip between a stand-in's naming and that write, any folder's answer counts. So it does after a restore of etcd, whose record proves nothing.
+
+**Tests.** `test_it_is_waited_for_until_its_disk_is_mounted_under_the_running_node`, and `without_its_disk_it_is_waited_for` and `a_new_disk_counts_once_the_record_names_it` in the simulator.
