@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use candor_disk::{DatabaseId, DiskSpace};
 use candor_host::DiskNumber;
-use candor_replica::NodeId;
+use candor_replica::{NodeId, TwoDisks};
 use serde::{Deserialize, Serialize};
 
 use super::{Events, Question};
@@ -28,6 +28,7 @@ pub struct NodeTroubles {
     pub pages_repaired: u64,
     /// See `StandIns::nearly_full_data_folder`.
     pub nearly_full_data_folder: Option<DiskSpace>,
+    pub on_two_disks: BTreeMap<DatabaseId, TwoDisks>,
 }
 
 impl Events {
@@ -40,6 +41,7 @@ impl Events {
             oauth_problem: self.oauth_keys.as_ref().and_then(|it| it.problem()),
             pages_repaired: self.host.node().pages_repaired(),
             nearly_full_data_folder: self.host.stand_ins().nearly_full_data_folder(),
+            on_two_disks: self.host.copies().databases_on_two_disks(),
         }
     }
 
