@@ -766,3 +766,11 @@ Nobody else has checked these. [The rule](only-failures-lead-to-two-disks.md) no
 | The simulator's stand-ins | They have 1 GiB in place of 2 MiB, unless a scenario gives them less. An active's own files keep 2 MiB |
 | `test_without_etcd_the_third_node_has_the_mail_that_its_copy_lacks` | It no longer waits until the node is named. Stricter |
 | The model `three_disks` | Only a copy's own node drops log for room, so `EvictWithoutTrace` is tried there |
+
+## The stand-in's side
+
+Nobody else has checked this.
+
+| change | why |
+|---|---|
+| `two_disks_may_forget_failovers_and_moves_too` excuses a wait only if the forgotten epoch had committed no change | It let any two of its twelve databases wait, whatever they had lost. Stricter in kind. The bound of two has gone, since each wait must now be the one that the fault model lists |

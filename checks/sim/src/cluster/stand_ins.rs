@@ -143,6 +143,12 @@ impl Cluster {
         files[..STAND_IN_LOG_FILES].iter().map(Vec::len).sum()
     }
 
+    /// Whether a record that changes a page was ever committed there, or later.
+    pub fn has_committed_change_from(&self, position: Position) -> bool {
+        let mut log = self.mail_state.committed_log().iter();
+        log.any(|it| it.position() >= position && it.pages().next().is_some())
+    }
+
     /// As if another program had deleted those files.
     pub fn empty_stand_in(&mut self, node: NodeId) {
         let machine = &mut self.nodes[node];

@@ -49,8 +49,8 @@ fn change_something(cluster: &mut Cluster, random: &mut ChaCha8Rng, harmed: &mut
     }
 }
 
-/// Returns whether the database came back. The simulation's own checks then notice any lost mail.
-fn forget_amid_changes(seed: u64) -> bool {
+/// If the database comes back, the simulation's own checks notice any lost mail.
+fn forget_amid_changes(seed: u64) {
     let mut cluster = Cluster::calm_with_spare_nodes(seed);
     let random = &mut ChaCha8Rng::seed_from_u64(seed);
     let (mut harmed, mut nodes) = (None, MACHINES);
@@ -72,18 +72,22 @@ fn forget_amid_changes(seed: u64) -> bool {
     crash(&mut cluster, &nodes[..2], &[]);
     if cluster.run_until(20 * SECOND, |it| it.active().is_some()) {
         cluster.finish();
-        return true;
+        return;
     }
     let waits = MACHINES.map(|it| Some(cluster.status(it)?.waiting?.reason));
     assert!(waits.contains(&Some(WaitReason::LostLog)), "{waits:?}");
-    false
+    // The fault model has one such wait: the two have forgotten an epoch that had taken no change yet.
+    let loss = cluster.loss().unwrap();
+    assert!(loss.kept_epoch < loss.published_epoch, "{loss:?}");
+    let kept = loss.kept.max(loss.kept_with_stand_ins);
+    assert!(!cluster.has_committed_change_from(kept), "{loss:?}");
 }
 
-/// A crash just after an epoch was published makes the database wait, as the fault model says.
 /// `CANDOR_SIM_SHIFT` gives other seeds.
 #[test]
 fn two_disks_may_forget_failovers_and_moves_too() {
-    let seeds = (0..12).inspect(|seed| println!("seed {seed}"));
-    let waiting = Vec::from_iter(seeds.filter(|&seed| !forget_amid_changes(seed)));
-    assert!(waiting.len() <= 2, "{waiting:?}");
+    for seed in 0..12 {
+        println!("seed {seed}");
+        forget_amid_changes(seed);
+    }
 }
