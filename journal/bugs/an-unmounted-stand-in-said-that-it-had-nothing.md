@@ -11,6 +11,6 @@ We first thought of a mark in the folder, which needs no write to etcd. But a fo
 
 **Cost.** One more write to etcd when a stand-in is named. After a power cut, a stand-in with a new disk needs `coordinator vouch`, like a dead one. It holds from format level 7 on.
 
-**What is left.** For the round trip between a stand-in's naming and that write, any folder's answer counts. So it does after a restore of etcd, whose record proves nothing.
+**What is left.** For the round trip between a stand-in's naming and that write, any folder's answer counts.
 
 **Tests.** `test_it_is_waited_for_until_its_disk_is_mounted_under_the_running_node`, and `without_its_disk_it_is_waited_for` and `a_new_disk_counts_once_the_record_names_it` in the simulator.

@@ -64,6 +64,7 @@ impl LoneCopy {
         };
         let records = (0..world.written).filter(|index| world.held[disk] >> index & 1 == 1);
         Holding {
+            folder: None,
             runs: records.map(run).collect(),
             commits: vec![at(world.commit_carried_by(disk))],
             instance: self.instance(world.instances[disk]),

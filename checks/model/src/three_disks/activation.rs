@@ -4,7 +4,9 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Mutex;
 
 use candor_replica::decisions::{Evidence, Fenced, Heard, Holding, Holdings, Standing, Tally};
-use candor_replica::{Assignment, InstanceId, Member, NodeId, NotedCommit, WaitReason};
+use candor_replica::{
+    Assignment, DataFolderId, InstanceId, Member, NodeId, NotedCommit, WaitReason,
+};
 use candor_store::{Epoch, Lsn, Position, Run};
 
 use super::{ACKER, ACTIVE, Fate, MAX_FORGETFUL, MAX_RECORDS, Mutation, NODES, ThreeDisks, World};
@@ -91,6 +93,7 @@ impl World {
                     .map(id)
                     .collect(),
             ),
+            stand_in_folders: (0..NODES).map(|it| (id(it), DataFolderId(0))).collect(),
             commit_at_drop: Some(noted(record.commit_at_drop)),
             members: copies.map(|node| (node, member)).into(),
             doubted: self.is_restored,
@@ -193,7 +196,19 @@ impl ThreeDisks {
                 true => Holding::default(),
                 false => world.holding(node, fates[node]),
             };
-            let stand_ins = Holdings::from_iter(asked.map(|it| (id(it), holding(it))));
+            let mut stand_ins = Holdings::from_iter(asked.map(|it| (id(it), holding(it))));
+            // The first stand-in that is down has only its disk down, and answers from the bare mount point.
+            let mut named = claim.stand_ins.iter().flatten();
+            if let Some(&node) = named.find(|it| !stand_ins.contains_key(it)) {
+                let folder = Some(DataFolderId(1));
+                stand_ins.insert(
+                    node,
+                    Holding {
+                        folder,
+                        ..Holding::default()
+                    },
+                );
+            }
             let fenced = Fenced {
                 was_restored: false,
                 removed_nodes: &removed_nodes,

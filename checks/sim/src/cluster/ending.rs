@@ -191,6 +191,7 @@ impl Cluster {
         while !is_done(self) {
             assert!(self.now < deadline, "hang: {problem} {}", self.describe());
             self.run_for(LOOK_EVERY);
+            self.mend_folders_of_stand_ins();
         }
     }
 

@@ -294,6 +294,23 @@ impl Cluster {
             && reasons.any(|it| it == WaitReason::NewFolders)
     }
 
+    /// What an operator does if a database waits for a stand-in's folder: mounts it, or vouches if it is gone.
+    pub(super) fn mend_folders_of_stand_ins(&mut self) {
+        let waits = self.copies().map(|node| self.status(node)?.waiting);
+        let waits = waits.into_iter().flatten();
+        let waits = waits.filter(|it| it.reason == WaitReason::StandInInOtherFolder);
+        for node in waits.flat_map(|it| it.nodes) {
+            let named = self.assignment().stand_in_folders.get(&node).copied();
+            let spare = self.identities.spares.get(&node);
+            if spare.map(|it| it.machine.device.folder) == named {
+                self.change_folder(node);
+                self.start(node);
+            } else if Some(self.nodes[node].device.folder) != named {
+                self.vouch_for_silent_nodes();
+            }
+        }
+    }
+
     /// What an operator does: where two folders are not the recorded ones, mounts the others.
     fn mend_folders(&mut self) {
         let is_misplaced = |node: &NodeId| {

@@ -145,7 +145,7 @@ impl Cluster {
 
     /// Whether a record that changes a page was ever committed there, or later.
     pub fn has_committed_change_from(&self, position: Position) -> bool {
-        let mut log = self.mail_state.committed_log().iter();
+        let mut log = self.mail_state.committed_log().into_iter();
         log.any(|it| it.position() >= position && it.pages().next().is_some())
     }
 

@@ -129,10 +129,10 @@ impl Evidence<'_> {
             && named.iter().all(|it| silent.contains(it))
     }
 
-    /// Its answer then says nothing of what it has saved. A restored coordinator does not know the folders.
+    /// Its answer then says nothing of what it has saved.
     fn is_in_other_folder(&self, node: NodeId) -> bool {
         let folder = self.stand_ins.get(&node).and_then(|it| it.folder);
-        self.claim.is_other_folder(node, folder) && !self.claim.doubted
+        self.claim.is_other_folder(node, folder)
     }
 
     fn silent_third_parties(&self) -> Vec<NodeId> {
