@@ -14,7 +14,7 @@ use candor_replica::{
     STAND_IN_FILES, STAND_IN_LOG_FILES, StandInFiles, TwoDisks, records_of_own_epoch,
 };
 use candor_store::sabotage::Sabotage;
-use candor_store::{Identity, OtherFile, Position, Record};
+use candor_store::{Identity, Lsn, OtherFile, Position, Record};
 
 use super::Path;
 use super::process::Local;
@@ -143,10 +143,10 @@ impl Cluster {
         files[..STAND_IN_LOG_FILES].iter().map(Vec::len).sum()
     }
 
-    /// Whether a record that changes a page was ever committed there, or later.
-    pub fn has_committed_change_from(&self, position: Position) -> bool {
+    /// The last record that changes a page, among all that were ever committed.
+    pub fn last_committed_change(&self) -> Option<Lsn> {
         let mut log = self.mail_state.committed_log().into_iter();
-        log.any(|it| it.position() >= position && it.pages().next().is_some())
+        log.rfind(|it| it.pages().next().is_some()).map(Record::lsn)
     }
 
     /// As if another program had deleted those files.

@@ -77,10 +77,9 @@ fn forget_amid_changes(seed: u64) {
     let waits = MACHINES.map(|it| Some(cluster.status(it)?.waiting?.reason));
     assert!(waits.contains(&Some(WaitReason::LostLog)), "{waits:?}");
     // The fault model has one such wait: the two have forgotten an epoch that had taken no change yet.
-    let loss = cluster.loss().unwrap();
-    assert!(loss.kept_epoch < loss.published_epoch, "{loss:?}");
+    let (loss, last) = (cluster.loss().unwrap(), cluster.last_committed_change().unwrap());
     let kept = loss.kept.max(loss.kept_with_stand_ins);
-    assert!(!cluster.has_committed_change_from(kept), "{loss:?}");
+    assert!(last.epoch < loss.published_epoch && last.position < kept, "{last}: {loss:?}");
 }
 
 /// `CANDOR_SIM_SHIFT` gives other seeds.
