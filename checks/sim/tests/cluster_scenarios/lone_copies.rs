@@ -289,6 +289,42 @@ fn where_nothing_shows_the_end_of_its_log_it_waits_and_can_be_forced_by_itself()
     }
 }
 
+/// Its log had a tail that the other site never got, and the forced epoch begins after that.
+#[test]
+fn its_stand_ins_have_its_mail_after_a_forcing_too() {
+    moving_in(with_operator, |cluster, _| {
+        lead_from(cluster, LONE);
+        stop_clients(cluster);
+        lose_the_pair(cluster);
+        assert_eq!(cluster.deliver(LONE), None);
+        STAND_INS
+            .into_iter()
+            .for_each(|it| cluster.empty_stand_in(it));
+        restart(cluster, LONE);
+        cluster.declare_site_gone(Some(0));
+        vouch(cluster);
+        cluster.force(&cluster.loss().unwrap());
+        assert!(cluster.run_until(3 * SECOND, |it| it.active() == Some(LONE)));
+        cluster.deliver_to(LONE, COLD, 50_000).unwrap();
+        let end = cluster.status(LONE).unwrap().log_end;
+        cluster.replace_folder(LONE);
+        cluster.declare_site_gone(None);
+        [LONE]
+            .into_iter()
+            .chain(PAIR)
+            .for_each(|it| cluster.start(it));
+        let keeps_all = |it: &Cluster| it.loss().is_some_and(|it| it.kept_with_stand_ins >= end);
+        assert!(
+            cluster.run_until(10 * SECOND, keeps_all),
+            "{:?}",
+            cluster.loss()
+        );
+        cluster.force(&cluster.loss().unwrap());
+        assert!(cluster.run_until(10 * SECOND, Cluster::is_healthy));
+        assert!(cluster.status(cluster.active().unwrap()).unwrap().log_end > end);
+    });
+}
+
 #[test]
 fn no_mix_of_faults_loses_mail_while_a_site_comes_and_goes() {
     let mut served_alone = 0;

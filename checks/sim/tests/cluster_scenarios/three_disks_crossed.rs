@@ -77,9 +77,15 @@ fn forget_amid_changes(seed: u64) {
     let waits = MACHINES.map(|it| Some(cluster.status(it)?.waiting?.reason));
     assert!(waits.contains(&Some(WaitReason::LostLog)), "{waits:?}");
     // The fault model has one such wait: the two have forgotten an epoch that had taken no change yet.
-    let (loss, last) = (cluster.loss().unwrap(), cluster.last_committed_change().unwrap());
+    let (loss, last) = (
+        cluster.loss().unwrap(),
+        cluster.last_committed_change().unwrap(),
+    );
     let kept = loss.kept.max(loss.kept_with_stand_ins);
-    assert!(last.epoch < loss.published_epoch && last.position < kept, "{last}: {loss:?}");
+    assert!(
+        last.epoch < loss.published_epoch && last.position < kept,
+        "{last}: {loss:?}"
+    );
 }
 
 /// `CANDOR_SIM_SHIFT` gives other seeds.

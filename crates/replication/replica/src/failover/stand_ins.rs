@@ -29,7 +29,7 @@ pub(crate) struct StandInLog {
 }
 
 impl StandInLog {
-    /// Log of another timeline was kept or given up by a forcing, and a stand-in never begins one.
+    /// Log of another timeline counts only as far as a forcing is seen to have kept it.
     pub fn of(holdings: &Holdings, claim: &Assignment, heard: &Heard) -> Self {
         let latest = latest_epoch(claim, heard);
         let counts = |epoch: Epoch| {
@@ -38,14 +38,15 @@ impl StandInLog {
                 && !epoch.starts_timeline(latest)
                 && !Sabotage::IgnoreStandIns.is_on()
         };
-        let runs = holdings.values().flat_map(|it| &it.runs);
+        let all = holdings.values().flat_map(|it| &it.runs);
         let commits = holdings.values().flat_map(|it| &it.commits);
         // An epoch that a copy has seen ended by a published one keeps nothing beyond that.
         let seen = heard.values().map(|its| its.log_end().0).max();
         let first_open = claim.published_epoch.min(seen.unwrap_or_default());
         let commits = commits.filter(|it| counts(it.epoch) && it.epoch >= first_open);
         let commits = commits.map(|it| it.position);
-        let mut runs = Vec::from_iter(runs.copied().filter(|it| counts(it.epoch)));
+        let (mut runs, others): (Vec<_>, _) = all.copied().partition(|it| counts(it.epoch));
+        add_ancestors(&mut runs, others);
         if !runs.is_empty() && leads_to_a_fork(&runs, heard, claim.published_epoch) {
             runs.clear();
         }
@@ -56,6 +57,20 @@ impl StandInLog {
             runs,
             known_commit: commits.max().unwrap_or_default(),
         }
+    }
+}
+
+/// Adds the part of the `others` that leads up to one of the `runs`. No copy that is left may have it.
+fn add_ancestors(runs: &mut Vec<Run>, mut others: Vec<Run>) {
+    let mut next = 0;
+    while let Some(&child) = runs.get(next) {
+        let is_parent = |it: &mut Run| it.epoch == child.parent && it.start < child.start;
+        let parents = Vec::from_iter(others.extract_if(.., is_parent));
+        runs.extend(parents.into_iter().map(|it| Run {
+            end: it.end.min(child.start),
+            ..it
+        }));
+        next += 1;
     }
 }
 
