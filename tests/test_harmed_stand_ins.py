@@ -28,7 +28,7 @@ class HarmedStandIn(Moves, ClusterCase):
         self.start(nodes=4, databases=1, users=1, cache_mib=4, faulty_disks=True).wait_healthy()
         holder, (acker, third) = self.active(), self.passives()
         [self.stand_in] = self.strangers()
-        wait_until(lambda: str(self.stand_in.id) in record(self.etcd).get("stand_in_folders", {}), "the stand-in's folder")
+        wait_until(lambda: str(self.stand_in.id) in record(self.etcd).get("stand_in_folders", {}), "its folder")
         third.kill()
         wait_until(lambda: record(self.etcd)["ackers"] == [acker.id], "the ackers")
         with contextlib.closing(holder.lmtp()) as lmtp:
@@ -91,5 +91,5 @@ class HarmedStandIn(Moves, ClusterCase):
     def test_so_is_what_an_operator_vouched_for(self):
         in_parallel(Node.start, self.copies)
         self.await_reason("only these nodes can tell")
-        wait_until(lambda: self.cluster.command("coordinator vouch", "--accept-data-loss").returncode == 0, "the vouching")
+        wait_until(lambda: self.cluster.command("coordinator vouch", "--accept-data-loss").returncode == 0, "the word")
         self.assert_sets_it_aside()

@@ -67,6 +67,10 @@ pub struct Clock {
 pub struct Ticket(pub u64);
 
 #[derive(Debug)]
+#[allow(
+    clippy::large_enum_variant,
+    reason = "an action is carried out at once"
+)]
 pub enum Output {
     /// Never `Action::Ready`.
     Action(Action),
