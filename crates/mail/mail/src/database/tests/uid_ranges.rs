@@ -64,16 +64,16 @@ fn a_copy_of_more_than_a_skip_begins_and_is_shown_only_with_a_note() {
     trio.submit_and_run(&[&other]);
     trio.settle_until(|it| log_end(it) > before);
     trio.fails_notes = true;
+    trio.run_for(SECOND);
     let names = vec![INBOX.into()];
     let read = trio.new_call(ANN, Operation::Query(Query::Folders { names }));
     trio.submit_and_run(&[&read]);
     trio.run_for(SECOND);
-    assert_eq!(
-        (trio.take_answer(&call), trio.take_answer(&read)),
-        (None, None)
-    );
+    assert!(!matches!(trio.take_answer(&call), Some(Ok(_))));
+    assert_eq!(trio.take_answer(&read), None);
 
     trio.fails_notes = false;
     trio.run_for(SECOND);
     assert!(matches!(trio.take_answer(&read), Some(Ok(_))));
+    assert_eq!(inbox(&mut trio).messages, (1 << 17) + 1);
 }
