@@ -4,11 +4,14 @@
 
 **Cause.** A clean stop only ever shortened a wait. The archive was asked only if two nodes were silent. And a stand-in that still had the record which opens the published epoch made the log look as if it reached that epoch.
 
-**Fix.** `rule::known_commit` takes every trace, for an activation and for a forcing's preview alike. The archive is asked whenever the nodes are.
+**Fix.** `rule::known_commit` takes every trace, for an activation and for a forcing's preview alike. The archive is also asked after a restore of etcd that was noticed.
 If the active, both its ackers and the active's own files lack the published epoch, a stand-in's records of it are no evidence of where it ends.
 
-**Cost.** A start after a power cut or a stop of all nodes waits for the archive's answer, and for 5 s if there is none.
+**Cost.** An activation after such a restore waits for the archive's answer, and for 5 s if there is none.
 
-**What is left.** An archive that is down for those 5 s is no witness, since no mail may wait for it. Nor is it asked when a deposed active that has kept running takes an old disk back as its acker, after etcd has gone back unseen.
+**What is left.** We first asked the archive at every start after a power cut. That also notices three disks and etcd that go back unseen. But it is the very state that a cluster finds after a clone has written to its archive,
+and four tests of `test_whose_archive` then waited for ever. So that case goes on as before: the next upload fails with an alarm, and `archive resume` sets the later log aside. To wait there, that command would have to end the wait too.
+
+An archive that is down for those 5 s is no witness, since no mail may wait for it. Nor is it asked when a deposed active that has kept running takes an old disk back as its acker, after etcd has gone back unseen.
 
 **Tests.** `known_commits`, in the simulator.

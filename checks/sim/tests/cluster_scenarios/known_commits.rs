@@ -40,11 +40,14 @@ fn a_clean_stop() {
 }
 
 #[test]
-fn the_archive() {
+fn the_archive_after_a_restore_of_the_coordinator() {
     scenario(|cluster, _| {
         cluster.set_archive(&[None], 0);
         begin_to_forget(cluster);
+        cluster.back_up_coordinator();
         deliver_long(cluster, COLD..COLD + 2);
+        NODES.into_iter().for_each(|it| cluster.kill(it));
+        cluster.restore_coordinator_visibly();
         assert_loss_is_noticed(cluster, true);
     });
 }

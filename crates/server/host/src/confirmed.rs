@@ -1,5 +1,5 @@
-//! Asks all nodes and the archive how far they have seen a database commit, for an activation that no
-//! running copy vouches for, or whose copies silent nodes may have left behind.
+//! Asks all nodes how far they have seen a database commit, for an activation that no running copy
+//! vouches for. If the coordinator may have forgotten something, it asks the archive too.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -58,7 +58,12 @@ impl Confirmations {
             let asks_for_saved = copy.inspect(|it| it.replica().asks_for_saved_commits());
             let saved_before = (asks_for_saved != Ok(false)).then_some(claimed);
             let ask = |&node: &NodeId| confirmations.confirmed_by(node, copy.id, saved_before);
-            let archived = confirmations.archiving.archived_end(copy.id);
+            let archived = async {
+                match copy.inspect(|it| it.replica().asks_archive()) {
+                    Ok(true) => confirmations.archiving.archived_end(copy.id).await,
+                    _ => Lsn::NEVER,
+                }
+            };
             let nodes = confirmations.node.nodes();
             let (answers, archived) = tokio::join!(join_all(nodes.iter().map(ask)), archived);
             let silent = nodes

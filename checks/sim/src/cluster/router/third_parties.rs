@@ -49,7 +49,9 @@ impl Cluster {
             answers.asked.push(node);
             answers.silent.extend(saved.is_none().then_some(node));
         }
-        answers.highest = answers.highest.max(self.archived_end().unwrap_or_default());
+        let asks_archive = (self.nodes[asker].replica()).filter(|it| it.asks_archive());
+        let archived = asks_archive.and_then(|_| self.archived_end());
+        answers.highest = answers.highest.max(archived.unwrap_or_default());
         let answers = Local::Input(Input::Confirmed(claimed, answers));
         self.tell(asker, Duration::ZERO, answers);
     }

@@ -161,7 +161,7 @@ impl Candidate {
 
     /// Whether silent nodes may have gone on by an operator's word, which the coordinator has forgotten
     /// since. No quorum has heard of that, so only the archive can tell.
-    fn may_be_left_behind(&self, cx: &Context) -> bool {
+    pub fn may_be_left_behind(&self, cx: &Context) -> bool {
         let tally = cx.tally_for_claim(&self.claim);
         tally.is_needed()
             && tally.silent.len() >= 2

@@ -70,8 +70,13 @@ impl Replica {
         matches!(&self.role, Role::Active(active) if active.waiting(&self.cx).is_some())
     }
 
-    /// Whether the answer to [`crate::Action::AskForConfirmed`] should cover the positions that third parties
-    /// saved at format level 5.
+    /// Whether the answer to [`crate::Action::AskForConfirmed`] should cover the archived log too. A coordinator
+    /// that has not gone back knows as much, so any further log there is a clone's.
+    pub fn asks_archive(&self) -> bool {
+        matches!(&self.role, Role::Candidate(it) if it.claim.doubted || it.may_be_left_behind(&self.cx))
+    }
+
+    /// Whether it should cover the positions that third parties saved at format level 5.
     pub fn asks_for_saved_commits(&self) -> bool {
         matches!(&self.role, Role::Candidate(it) if it.claim.stand_ins.is_none())
     }

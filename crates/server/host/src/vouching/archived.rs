@@ -1,4 +1,4 @@
-//! The archive as one more witness, for copies that have all restarted, or would go on while two nodes are silent.
+//! The archive as one more witness, for copies that would go on after a restore, or while two nodes are silent.
 //!
 //! A failover on an operator's word, or a forcing, reaches no quorum. If the coordinator then forgets
 //! it, only the archive may still know of the later mail.
