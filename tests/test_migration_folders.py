@@ -4,7 +4,7 @@ import test_migration_reports
 from harness import mail
 from harness.cluster import PASSWORD
 from harness.moving import SENT, names
-from test_migration_reports import USER
+from test_migration_reports import MAILDIR, USER
 
 FS_LAYOUT = "maildir:~/Maildir:LAYOUT=fs"
 
@@ -121,6 +121,39 @@ class FromFiles(Folders):
         printed = self.cluster.command("migrate", USER, "--from", f"maildir:{maildir}").stdout
         self.assertIn("forged", printed)
         self.assertNotRegex(printed, "\x1b|\nforged")
+
+
+class OtherSettings(Folders):
+    """With each of these, only Dovecot's config tells where the mail is. A pass over IMAP always reads it right."""
+
+    def with_skeleton(self, dovecot):
+        for part in ("cur", "new", "tmp"):
+            (self.maildir(dovecot) / part).mkdir(parents=True, exist_ok=True)
+        return self.maildir(dovecot)
+
+    def test_folders_named_like_a_maildirs_own_directories_are_not_left_behind(self):
+        folders = ["INBOX", "cur", "Shop/new", "Shop"]
+        dovecot = self.filled(folders, location=FS_LAYOUT + ":DIRNAME=Mails")
+        self.assertEqual(self.migrate(self.maildir(dovecot), "--final"), (1, "failed"))
+        self.assertIn("DIRNAME=", str(self.report))
+        self.assertEqual(self.migrate(dovecot, "--final"), (0, "identical"))
+
+    def test_an_inbox_in_a_directory_of_its_own_is_found_beside_an_empty_cur(self):
+        dovecot = self.filled(["INBOX", "Shop"], location=MAILDIR + ":INBOX=~/Maildir/.INBOX")
+        self.assertEqual(self.migrate(self.with_skeleton(dovecot), "--final"), (0, "identical"))
+        self.assert_serves(self.node, ["INBOX", "Shop"])
+
+    def test_an_inbox_outside_the_maildir_is_missed(self):
+        dovecot = self.filled(["INBOX", "Shop"], location=MAILDIR + ":INBOX=~/spool")
+        self.assertEqual(self.migrate(self.with_skeleton(dovecot), "--final"), (1, "incomplete"))
+        self.assertIn("INBOX=", str(self.report["left_out"]))
+
+    def test_subscriptions_under_another_name_are_missed(self):
+        dovecot = self.filled(["INBOX", "Shop"], location=MAILDIR + ":SUBSCRIPTIONS=followed")
+        dovecot.imap(USER).ok("SUBSCRIBE Shop")
+        self.assertEqual(self.migrate(self.maildir(dovecot), "--final"), (1, "incomplete"))
+        self.assertIn("followed", str(self.report["left_out"]))
+        self.assertEqual(self.migrate(self.maildir(dovecot), "--final", "--exclude", "followed"), (0, "identical"))
 
 
 class Uses(Folders):

@@ -92,7 +92,7 @@ pub struct Options {
     // journal/bugs/packed-maildir-files-taken-for-mail.md.
     #[arg(long)]
     inexact_sizes: bool,
-    /// Leave out this folder and those under it. It may be given several times
+    /// Leave out this folder and those under it, or a Maildir's files of this name. It may be given several times
     #[arg(long, value_name = "FOLDER")]
     exclude: Vec<String>,
     #[command(flatten)]

@@ -149,6 +149,25 @@ impl Directory {
         list().map_err(Error::file(&self.path))
     }
 
+    /// The names of the directories in it, and how many other entries it has. A link counts as a file.
+    pub fn directories_and_file_count(&self) -> Result<(Vec<String>, usize)> {
+        let (mut directories, mut files) = (Vec::new(), 0);
+        for entry in Dir::read_from(&self.descriptor).map_err(Error::file(&self.path))? {
+            let entry = entry.map_err(Error::file(&self.path))?;
+            let name = || text_of(entry.file_name().to_bytes());
+            let found = match entry.file_type() {
+                FileType::Unknown => self.stat(&name())?.as_ref().map(kind),
+                told => Some(told),
+            };
+            match found {
+                Some(FileType::Directory) => directories.push(name()),
+                _ => files += 1,
+            }
+        }
+        directories.retain(|it| it != "." && it != "..");
+        Ok((directories, files))
+    }
+
     /// Of a link itself.
     pub fn stat(&self, name: &str) -> Result<Option<Stat>> {
         match statat(

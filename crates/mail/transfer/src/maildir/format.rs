@@ -235,6 +235,20 @@ pub(super) fn has_slash(directory: &str) -> bool {
     directory.contains("\\2f")
 }
 
+/// Whether it has what the listescape plugin writes for a dot, a slash, a tilde or its own sign, after
+/// another sign than the backslash.
+pub(super) fn may_have_other_escapes(directory: &str) -> bool {
+    // These separate levels, belong to UTF-7, or are too common in names to be chosen.
+    let is_sign = |it: char| it.is_ascii_punctuation() && !"\\./&-,()".contains(it);
+    directory.match_indices(is_sign).any(|(at, sign)| {
+        let own = format!("{:02x}", sign.as_bytes()[0]);
+        let rest = &directory[at + 1..];
+        ["2e", "2f", "7e", &own]
+            .iter()
+            .any(|it| rest.starts_with(it))
+    })
+}
+
 /// Candor stores a slash within a level as the namespace's separator. If that is not known, it is most likely a dot.
 pub(super) fn folder_name<'l>(
     levels: impl Iterator<Item = &'l str>,

@@ -4,6 +4,8 @@ mod directory;
 mod export;
 mod format;
 mod index_log;
+mod layout;
+mod search;
 mod source;
 mod survey;
 mod syncing;

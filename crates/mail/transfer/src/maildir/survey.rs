@@ -1,44 +1,20 @@
-//! Finds a Maildir's folders. Every directory is searched, so only the names depend on the layout.
-//!
-//! `.A.B` is the folder `A/B` in Maildir++, and the folder `.A.B` in the `fs` layout.
+//! Turns what a Maildir holds into its folders, and a list of what is left out. No mail depends on the layout.
 
 use std::collections::BTreeSet;
 
-use candor_mail::{INBOX, MAX_LEVELS, Namespace, UidValidity, Uses};
+use candor_mail::{INBOX, Namespace, Uses};
 use candor_text::Text;
 
 use super::directory::Directory;
-use super::format::{self, FOLDER_MARKER, SUBSCRIPTIONS, UID_LIST};
-use super::index_log::INDEX_LOG;
-use super::source::{Folder, UNOPENED_VALIDITY};
+use super::format::{self, SUBSCRIPTIONS, UID_LIST};
+use super::layout::{Clues, Layout, is_inbox, is_only_fs, name_of, shared_last_level, used_places};
+use super::search::{Content, Found, has, joined, search};
 use super::uses::{SPECIAL_USES, parse_uses};
 use crate::fitting::fitted_name;
-use crate::source::MAX_NAMES;
-use crate::{Error, Excluded, Omitted, Result, SourceFolder, Survey};
+use crate::{Error, Excluded, Omission, Omitted, Result, SourceFolder, Survey};
 
-/// How the directory starts in which Dovecot takes a deleted folder apart.
-const BEING_DELETED: &str = "..DOVECOT-";
-
-struct Found {
-    /// From the top, with slashes.
-    place: String,
-    content: Content,
-}
-
-enum Content {
-    Folder(UidValidity),
-    Unreadable(Error),
-    /// Neither `cur` nor `new`. It may be where a volume should be mounted.
-    Nothing,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Layout {
-    PlusPlus,
-    Fs,
-    /// Nothing speaks for either. It is read as Maildir++, which is Dovecot's default.
-    Unknown,
-}
+/// Of one directory. The report counts the others.
+const MAX_NAMED_FILES: usize = 5;
 
 pub(super) fn survey(
     root: &Directory,
@@ -51,8 +27,20 @@ pub(super) fn survey(
     });
     let subscriptions = Text::decode(&root.read(SUBSCRIPTIONS)?.unwrap_or_default());
     let subscriptions = (subscriptions.unchecked()).replace(char::REPLACEMENT_CHARACTER, "_");
-    let all = search(root)?;
+    let mut all = search(root)?;
+    survey.left_out.extend(settle_inbox(root, &mut all)?);
     let layout = Layout::of(root, &all, &subscriptions);
+    let old_separator = if layout == Layout::Fs { '/' } else { '.' };
+    let subscriptions =
+        format::parse_subscriptions(&subscriptions, old_separator, namespace.as_ref());
+    let clues = Clues {
+        root,
+        layout,
+        namespace: namespace.as_ref(),
+        subscriptions: &subscriptions,
+        places: used_places(&all).collect(),
+        has_shared_last_level: shared_last_level(&all).is_some(),
+    };
     let parents = all.iter().filter_map(|it| it.place.split_once('/'));
     let parents = BTreeSet::from_iter(parents.map(|it| it.0));
     for Found { place, content } in &all {
@@ -64,12 +52,19 @@ pub(super) fn survey(
             continue;
         }
         let what = match content {
+            Content::StrayFiles(files) => {
+                note_stray_files(&mut survey, place, files);
+                continue;
+            }
+            Content::Misplaced => format!(
+                "{place:?}, a directory where a Maildir has only messages. If it holds no mail, --exclude it"
+            ),
             Content::Unreadable(why) => format!("folder {name:?}, as {why}"),
             Content::Nothing => format!(
                 "{place:?}, which has neither cur nor new. If it is no folder, --exclude it"
             ),
-            &Content::Folder(uid_validity) => {
-                let doubt = doubt_about_name(root, place, layout, namespace.as_ref());
+            &Content::Folder { uid_validity, .. } => {
+                let doubt = clues.doubt_about(place, &name);
                 let doubt =
                     doubt.map(|it| format!("the name of {place:?}, which is {name:?} here, {it}"));
                 survey
@@ -96,9 +91,6 @@ pub(super) fn survey(
         return Err(Error::file(&root.path)("it is no Maildir"));
     }
     (survey.folders).sort_by_cached_key(|it| (it.name.clone(), it.source_name.clone()));
-    let old_separator = if layout == Layout::Fs { '/' } else { '.' };
-    let subscriptions =
-        format::parse_subscriptions(&subscriptions, old_separator, namespace.as_ref());
     survey.subscriptions = subscriptions.iter().map(|it| fitted_name(it)).collect();
     (survey.subscriptions).retain(|name| !survey.excluded.covers(name, name));
     survey.tell_namesakes_apart();
@@ -110,113 +102,55 @@ pub(super) fn survey(
     Ok(survey)
 }
 
-fn search(root: &Directory) -> Result<Vec<Found>> {
-    let (mut unvisited, mut all, mut seen) = (vec![String::new()], Vec::new(), 0);
-    while let Some(place) = unvisited.pop() {
-        seen += 1;
-        if place.split('/').count() > MAX_LEVELS || seen + unvisited.len() > MAX_NAMES {
-            return Err(Error::file(&root.path)("it has too many folders or levels"));
-        }
-        let content = match visit(root, &place, &mut unvisited) {
-            Err(error) if !place.is_empty() => Some(Content::Unreadable(error)),
-            content => content?,
-        };
-        all.extend(content.map(|content| Found { place, content }));
+/// `INBOX=` can keep INBOX anywhere. An empty `cur` at the top, as `/etc/skel` leaves it, is then no folder.
+/// Returns the doubt that remains.
+fn settle_inbox(root: &Directory, all: &mut Vec<Found>) -> Result<Option<Omission>> {
+    if used_places(all).any(str::is_empty) {
+        return Ok(None);
     }
-    Ok(all)
-}
-
-/// `None` for a directory that only holds other things.
-fn visit(root: &Directory, place: &str, unvisited: &mut Vec<String>) -> Result<Option<Content>> {
-    let folder = Folder::open(root, place)?;
-    let (names, others) = (folder.top.names()?, unvisited.len());
-    for child in &names {
-        if !matches!(&child[..], "cur" | "new" | "tmp")
-            && !child.starts_with(BEING_DELETED)
-            && folder.top.may_be_directory(child)
-        {
-            unvisited.push(format!("{place}/{child}").trim_start_matches('/').into());
-        }
+    if let Some(level) = shared_last_level(all)
+        && (used_places(all).filter_map(|it| it.rsplit_once('/'))).any(|it| is_inbox(it.0))
+        && !used_places(all).any(is_inbox)
+    {
+        return Err(Error::file(&root.path)(format!(
+            "each folder keeps its mail in a directory {level:?}, as with DIRNAME=. \
+             Migrate this account over IMAP"
+        )));
     }
-    let validity = folder
-        .uid_list()?
-        .map_or(UNOPENED_VALIDITY, |it| it.validity);
-    if folder.has_parts() {
-        return Ok(Some(Content::Folder(validity)));
+    if used_places(all).any(is_inbox) {
+        all.retain(|it| !(it.place.is_empty() && matches!(it.content, Content::Folder { .. })));
+        return Ok(None);
     }
-    // Servers keep directories of their own in a folder of Maildir++, such as `courierimapkeywords`.
-    let is_servers = (place.split_once('/'))
-        .is_some_and(|(top, _)| top.starts_with('.') && has(root, top, FOLDER_MARKER));
-    let is_dotted_leaf =
-        place.starts_with('.') && !place.contains('/') && unvisited.len() == others;
-    let was_folder = is_dotted_leaf || names.iter().any(|it| it == UID_LIST || it == FOLDER_MARKER);
-    let is_missed = (was_folder && !place.is_empty()) || (names.is_empty() && !is_servers);
-    Ok(is_missed.then_some(Content::Nothing))
+    let is_served = used_places(all).any(|it| has(root, it, UID_LIST));
+    Ok(is_served.then(|| {
+        Omitted::Content.of(format!(
+            "{INBOX}, if INBOX= keeps it elsewhere: its server has opened other folders here, \
+             but never that one. A pass over IMAP can tell"
+        ))
+    }))
 }
 
-impl Layout {
-    fn of(root: &Directory, all: &[Found], subscriptions: &str) -> Self {
-        let places = || all.iter().map(|it| it.place.as_str());
-        let dotted = || places().filter(|it| !it.is_empty() && !is_only_fs(it));
-        let any_is_subscribed = |old_separator, keeps_dots| {
-            let names = format::parse_subscriptions(subscriptions, old_separator, None);
-            dotted().any(|it| names.contains(&name_of(it, keeps_dots, None)))
-        };
-        if dotted().any(|it| has(root, it, FOLDER_MARKER)) {
-            Self::PlusPlus
-        } else if any_is_subscribed('/', true) {
-            Self::Fs
-        } else if any_is_subscribed('.', false) && !has_namesakes(all) {
-            Self::PlusPlus
-        } else if places().any(is_only_fs) {
-            Self::Fs
-        } else {
-            Self::Unknown
-        }
+/// The operator can exclude a file by its name alone, since programs leave the same one in each folder.
+fn note_stray_files(survey: &mut Survey, place: &str, files: &[String]) {
+    let is_excluded = |it: &&String| {
+        let excluded = &survey.excluded.0;
+        excluded.contains(it) || excluded.contains(&joined(place, it))
+    };
+    let (unwanted, strays): (Vec<_>, Vec<_>) = files.iter().partition(is_excluded);
+    for file in unwanted {
+        let what = format!("the files named {file:?}, as asked");
+        survey.left_out.insert(Omitted::Unwanted.of(what));
     }
-}
-
-/// Whether there are both `.A` and `A`. A subscription to `A` then says nothing about the layout.
-fn has_namesakes(all: &[Found]) -> bool {
-    BTreeSet::from_iter(all.iter().map(|it| name_of(&it.place, false, None))).len() < all.len()
-}
-
-/// Whether Maildir++ has no such directory.
-fn is_only_fs(place: &str) -> bool {
-    !place.is_empty() && (!place.starts_with('.') || place.starts_with("..") || place.contains('/'))
-}
-
-fn has(root: &Directory, place: &str, file: &str) -> bool {
-    matches!(
-        root.descend(place).and_then(|it| it.stat(file)),
-        Ok(Some(_))
-    )
-}
-
-fn name_of(place: &str, keeps_dots: bool, namespace: Option<&Namespace>) -> String {
-    let mut levels = place.split('/');
-    let top = levels.next().unwrap_or_default();
-    match top.strip_prefix('.') {
-        None if top.is_empty() => INBOX.into(),
-        // `INBOX=~/Maildir/.INBOX` is usual in either layout.
-        Some(dotted) if !keeps_dots || dotted == INBOX => {
-            format::folder_name(dotted.split('.').chain(levels), namespace)
-        }
-        _ => format::folder_name(place.split('/'), namespace),
+    if strays.is_empty() {
+        return;
     }
-}
-
-/// Why apps may know the folder by another name than the one that it gets.
-fn doubt_about_name(
-    root: &Directory,
-    place: &str,
-    layout: Layout,
-    namespace: Option<&Namespace>,
-) -> Option<&'static str> {
-    if format::has_slash(place) && namespace.is_none_or(|it| it.separator() == '/') {
-        return Some("since it has a slash. Give its server's --separator");
+    let named = strays.iter().take(MAX_NAMED_FILES);
+    let mut list = Vec::from_iter(named.map(|it| format!("{:?}", joined(place, it)))).join(", ");
+    if strays.len() > MAX_NAMED_FILES {
+        list += &format!(" and {} more", strays.len() - MAX_NAMED_FILES);
     }
-    let is_ambiguous = layout == Layout::Unknown && name_of(place, false, None) != INBOX;
-    (is_ambiguous && has(root, place, INDEX_LOG))
-        .then_some("if its server has LAYOUT=fs. A pass over IMAP can tell")
+    survey.left_out.insert(Omitted::Content.of(format!(
+        "{list}, which a Maildir does not have. If such a file holds neither mail nor \
+         subscriptions, --exclude it. Otherwise migrate this account over IMAP"
+    )));
 }

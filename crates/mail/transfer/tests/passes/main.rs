@@ -1,5 +1,6 @@
 //! Passes from one store to another, as a move between databases would make them.
 
+mod accounting;
 mod cut_over;
 mod maildirs;
 mod namesakes;
