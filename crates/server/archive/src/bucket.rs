@@ -3,11 +3,14 @@
 mod anchors;
 mod creating;
 mod leftovers;
+mod listing;
 mod open_folder;
 mod reading;
 mod s3;
+mod s3_answers;
 mod scope;
 mod slow_links;
+mod trial;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -15,7 +18,6 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::TryStreamExt;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
@@ -34,8 +36,6 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 /// The uploader and repair have loops of their own around these.
 const S3_RETRIES: usize = 2;
 const NO_ANSWER: &str = "it does not answer";
-
-const NAMES_A_PAGE: usize = 1000;
 
 /// Since the process started.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -69,14 +69,6 @@ pub struct Bucket {
     /// See [`Self::anchored_by`].
     anchors: Arc<[String]>,
     scope: Option<Arc<Scope>>,
-}
-
-/// What lies directly under a prefix, by the last part of each name.
-#[derive(Default)]
-pub(crate) struct Listing {
-    /// They may be empty: see [`Bucket::is_in_use`].
-    pub folders: Vec<String>,
-    pub objects: Vec<(String, u64)>,
 }
 
 impl Bucket {
@@ -269,105 +261,20 @@ impl Bucket {
         Err(flaw.of(name).into())
     }
 
-    /// Fails unless it can be listed. It writes nothing.
-    pub async fn check(&self) -> Result<()> {
-        let found = self.request(self.store.list_with_delimiter(None)).await?;
-        (found.map(drop)).ok_or_else(|| self.failure("there is no such bucket".to_owned()))
-    }
-
-    /// Those directly under a prefix. They may be empty.
-    pub async fn folders(&self, prefix: &str) -> Result<Vec<String>> {
-        Ok(self.list(prefix).await?.folders)
-    }
-
-    pub(crate) async fn list(&self, prefix: &str) -> Result<Listing> {
-        // A folder can also go away in the middle of a listing.
-        let is_empty = |it: &Listing| it.folders.is_empty() && it.objects.is_empty();
-        let may_lack =
-            |it: &Result<Listing>| it.as_ref().is_ok_and(|it| self.is_folder() || is_empty(it));
-        self.while_there(may_lack, || self.list_once(prefix)).await
-    }
-
-    async fn list_once(&self, prefix: &str) -> Result<Listing> {
-        let path = Path::from(prefix);
-        let found = self.request(self.store.list_with_delimiter(Some(&path)));
-        let Some(found) = found.await? else {
-            return Ok(Listing::default());
-        };
-        let last = |path: &Path| path.filename().map(str::to_owned);
-        let objects = found.objects.iter();
-        Ok(Listing {
-            folders: found.common_prefixes.iter().filter_map(last).collect(),
-            objects: (objects.filter_map(|it| Some((last(&it.location)?, it.size)))).collect(),
-        })
-    }
-
-    /// Whether a folder that a listing has shown stands for objects. A bucket with versioning may list
-    /// an empty one for good. On a file system we remove those that we empty, so one that stays has lost its files.
-    pub(crate) async fn is_in_use(&self, folder: &str) -> Result<bool> {
-        if self.is_folder() {
-            return Ok(true);
-        }
-        let listing = self.list(folder).await?;
-        if !listing.objects.is_empty() {
-            return Ok(true);
-        }
-        // The last ones by name are the newest, and the likeliest to have objects.
-        for inner in listing.folders.iter().rev() {
-            if Box::pin(self.is_in_use(&format!("{folder}/{inner}"))).await? {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    /// The folders under a prefix that are in use. It takes a few requests for each.
-    pub(crate) async fn folders_in_use(&self, prefix: &str) -> Result<Vec<String>> {
-        let mut in_use = Vec::new();
-        for folder in self.list(prefix).await?.folders {
-            if self.is_in_use(&format!("{prefix}/{folder}")).await? {
-                in_use.push(folder);
-            }
-        }
-        Ok(in_use)
-    }
-
-    /// Like [`Self::list`], for a prefix that has no folders, and may have very many objects.
-    pub(crate) async fn list_many(&self, prefix: &str) -> Result<Vec<String>> {
-        let may_lack = |it: &Result<Vec<String>>| {
-            it.as_ref()
-                .is_ok_and(|it| self.is_folder() || it.is_empty())
-        };
-        let names = self.while_there(may_lack, || self.list_all(prefix)).await?;
-        let last = |it: &String| Some(it.strip_prefix(prefix)?.strip_prefix('/')?.to_owned());
-        Ok(names.iter().filter_map(last).collect())
-    }
-
-    /// The full names of all objects under a prefix, however deep.
-    pub(crate) async fn list_all(&self, prefix: &str) -> Result<Vec<String>> {
-        let objects = self.list_with_sizes(prefix).await?;
-        Ok(objects.into_iter().map(|(name, _)| name).collect())
-    }
-
-    /// The same, with their sizes. It takes as long as it needs, while each page comes in time.
-    pub async fn list_with_sizes(&self, prefix: &str) -> Result<Vec<(String, u64)>> {
-        let mut pages = (self.store.list(Some(&prefix.into()))).try_chunks(NAMES_A_PAGE);
-        let mut objects = Vec::new();
-        loop {
-            let next = async { pages.try_next().await.map_err(|error| error.1) };
-            let page = self.request(next).await?.flatten().unwrap_or_default();
-            objects.extend(page.iter().map(|it| (it.location.to_string(), it.size)));
-            if page.len() < NAMES_A_PAGE {
-                return Ok(objects);
-            }
-        }
-    }
-
+    /// If the object is missing, it does nothing.
     pub(crate) async fn rename(&self, from: &str, to: &str) -> Result<()> {
-        let renamed = self
-            .request(self.store.rename(&from.into(), &to.into()))
-            .await;
-        renamed.map(drop)
+        let (source, target) = (from.into(), to.into());
+        match self.request(self.store.rename(&source, &target)).await {
+            // Not every S3 store can copy.
+            Err(_) if !self.is_folder() => {}
+            renamed => return renamed.map(drop),
+        }
+        let found = self.get(from).await;
+        if is_missing(&found) {
+            return Ok(());
+        }
+        self.put(to, found?, |_| false).await?;
+        self.delete(from).await
     }
 
     pub(crate) async fn delete(&self, name: &str) -> Result<()> {

@@ -54,6 +54,7 @@ pub(crate) struct Shared {
     pub tails: Mutex<BTreeMap<u64, TailEnds>>,
     pub first_folder: Mutex<FirstFolder>,
     pub last_added: Mutex<Option<LastAdded>>,
+    pub failed_chores: Mutex<crate::chores::Failures>,
     pub saving_marks: tokio::sync::Mutex<()>,
     pub watched: tokio::sync::Mutex<Option<crate::twins::Watched>>,
 }
@@ -78,6 +79,7 @@ impl Shared {
             tails: Mutex::default(),
             first_folder: Mutex::default(),
             last_added: Mutex::default(),
+            failed_chores: Mutex::default(),
             saving_marks: Default::default(),
             watched: Default::default(),
         }

@@ -11,6 +11,7 @@
 
 mod bucket;
 mod catalogue;
+mod chores;
 mod completeness;
 mod credentials;
 mod domain_notes;
@@ -31,6 +32,7 @@ mod upload;
 mod validity_notes;
 
 pub use bucket::{Bucket, Traffic};
+pub use chores::Chore;
 pub use completeness::{CompletenessMark, Saved};
 pub use error::{ArchiveError, Damaged, Flaw, Mismatch, Obstacle};
 #[cfg(feature = "fuzzing")]

@@ -80,11 +80,9 @@ impl Timeline {
 
     /// With their sizes.
     pub async fn packs(&self) -> Result<BTreeMap<PackName, u64>> {
-        let folder = format!("{}/packs/", self.prefix);
-        let objects = self.bucket().list_with_sizes(&folder).await?;
-        let parse = |(name, bytes): &(String, u64)| {
-            Some((PackName::parse(name.strip_prefix(&folder)?)?, *bytes))
-        };
+        let folder = format!("{}/packs", self.prefix);
+        let objects = self.bucket().objects_in(&folder).await?;
+        let parse = |(name, bytes): &(String, u64)| Some((PackName::parse(name)?, *bytes));
         Ok(objects.iter().filter_map(parse).collect())
     }
 

@@ -2,7 +2,7 @@
 //! holds up neither the other nor the archive's uploads.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -34,6 +34,7 @@ pub(crate) struct Holder {
     /// What the last look at it found.
     pub problem: Mutex<Option<String>>,
     bad_objects: AtomicU64,
+    has_served_a_range: AtomicBool,
 }
 
 impl Holder {
@@ -46,6 +47,7 @@ impl Holder {
             slow_at: Mutex::default(),
             problem: Mutex::default(),
             bad_objects: AtomicU64::new(0),
+            has_served_a_range: AtomicBool::new(false),
         }
     }
 
@@ -95,6 +97,30 @@ impl Holder {
     /// Without a length, to the end.
     pub async fn read(&self, name: String, at: u64, length: Option<u64>) -> Result<Bytes, Fault> {
         (self.request(async move |it| it.get_part(&name, at, length).await)).await
+    }
+
+    /// A check reads a small object whole, but clients read parts. So no mail may be cooled into a store
+    /// that gets only those wrong. `name` is any small object there.
+    pub async fn require_ranges(&self, name: &str) -> Result<(), String> {
+        if self.has_served_a_range.load(Ordering::Relaxed) {
+            return Ok(());
+        }
+        let Ok(whole) = self.read(name.to_owned(), 0, None).await else {
+            // Whoever needs the object reports that.
+            return Ok(());
+        };
+        let Some(second) = whole.get(1..2) else {
+            return Ok(());
+        };
+        let why = match self.read(name.to_owned(), 1, Some(1)).await {
+            Ok(part) if part == second => {
+                self.has_served_a_range.store(true, Ordering::Relaxed);
+                return Ok(());
+            }
+            Ok(_) => "its answer is wrong".to_owned(),
+            Err(fault) => fault.to_string(),
+        };
+        Err(format!("it needs GetObject with a range, which failed: {why}"))
     }
 
     pub async fn write(&self, name: String, bytes: Bytes) -> Result<(), Fault> {

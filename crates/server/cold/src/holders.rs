@@ -166,10 +166,10 @@ impl Holders {
                  store on another system, and delete {mark} from the archive"
             ));
         }
-        match was_marked {
-            true => Ok(()),
-            false => make(archive, &note, 0).await.map(drop),
+        if !was_marked {
+            make(archive, &note, 0).await?;
         }
+        store.require_ranges(&mark).await
     }
 }
 

@@ -380,8 +380,11 @@ impl ColdMail {
             }
         }
         duty.state.lock().note = note.clone();
-        if plan.uses_holders && note.is_worth_saving_after(&before) {
-            _ = note.save(self, database).await;
+        if plan.uses_holders
+            && note.is_worth_saving_after(&before)
+            && let Err(why) = note.save(self, database).await
+        {
+            tracing::warn!("database {database}: the next active will repeat this walk, since {why}");
         }
         Ok(tally)
     }

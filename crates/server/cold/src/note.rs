@@ -125,11 +125,15 @@ impl Note {
 /// Whether the archive was still being given the objects of some database, when the cluster last wrote to it.
 pub async fn is_archive_unfilled(history: &History) -> Result<bool, ArchiveError> {
     let bucket = history.bucket();
-    let notes = bucket
-        .list_with_sizes(&folder(history.description().cluster_id))
-        .await?;
+    let folder = &folder(history.description().cluster_id);
+    let mut notes = bucket.list_many(folder).await?;
+    notes.retain(|it| {
+        it.strip_prefix("db")
+            .is_some_and(|it| it.parse::<u32>().is_ok())
+    });
     // A note that cannot be read leaves the doubt, and must not stop a restore.
-    let may_lack = |(name, _): (String, u64)| async move {
+    let may_lack = |name: String| async move {
+        let name = format!("{folder}/{name}");
         let bytes = bucket.get_part(&name, 0, None).await.unwrap_or_default();
         serde_json::from_slice::<Note>(&bytes).map_or(true, |it| it.archive_lacks_objects)
     };

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use super::Bucket;
+use super::listing::{may_be_ours, unfinished};
 use crate::format::{PackName, SegmentName};
 use crate::{Result, UnixMs};
 
@@ -29,9 +30,10 @@ fn sweep(folder: &Path, cutoff: UnixMs) -> io::Result<Vec<PathBuf>> {
     let mut folders = Vec::new();
     for entry in std::fs::read_dir(folder)? {
         let entry = entry?;
+        let file = entry.file_name().to_string_lossy().into_owned();
         if entry.file_type()?.is_dir() {
-            folders.push(entry.path());
-        } else if let Some((name, _)) = entry.file_name().to_string_lossy().split_once('#')
+            folders.extend(may_be_ours(&file).then(|| entry.path()));
+        } else if let Some(name) = unfinished(&file)
             && (time_in(name).is_some_and(|it| it < cutoff)
                 || entry.metadata()?.modified()?
                     < SystemTime::UNIX_EPOCH + Duration::from_millis(cutoff.0))

@@ -6,6 +6,7 @@ use std::time::Duration;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::{ClientConfigKey, RetryConfig};
 
+use super::s3_answers::MendingConnector;
 use crate::credentials::CredentialsFile;
 
 const RETRY_TIMEOUT: Duration = Duration::from_secs(50);
@@ -34,6 +35,8 @@ pub(super) fn clients(
         .with_allow_http(true);
     // A bucket with Object Lock takes no object without a checksum.
     let s3 = s3.with_checksum_algorithm(Checksum::SHA256);
+    // Objects are deleted one by one anyway, and not every store has the call for many.
+    let s3 = (s3.with_disable_bulk_delete(true)).with_http_connector(MendingConnector);
     let s3 = s3.with_bucket_name(bucket).with_retry(retry);
     let s3 = s3.with_config(
         AmazonS3ConfigKey::Client(ClientConfigKey::Timeout),

@@ -7,12 +7,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use candor_disk::DatabaseId;
-use candor_store::{Epoch, Identity, LogPoint, Lsn, Position, Store};
+use candor_store::{Epoch, Identity, LogPoint, Position, Store};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::{LiveCopy, Settings, Status};
-use crate::format::{PackName, SetKind};
+use crate::format::{PackName, SegmentName, SetKind};
 use crate::rules::{Marks, Progress, Stalls};
 use crate::timeline::Timeline;
 use crate::{ArchiveError, History, Result, Timings, UnixMs};
@@ -20,9 +20,6 @@ use crate::{ArchiveError, History, Result, Timings, UnixMs};
 /// How often the copy is looked at.
 pub(super) const LOOK_EVERY: Duration = Duration::from_millis(100);
 pub(super) const RETRY_AFTER: Duration = Duration::from_secs(1);
-const FLUSH_POLL: Duration = Duration::from_millis(20);
-/// A flush fails once the uploader has had a problem for this long.
-const FLUSH_PROBLEM_TIMEOUT: Duration = Duration::from_secs(5);
 /// A copy that stays behind the archive for this long is not merely catching up.
 pub(super) const BEHIND_TIMEOUT: Duration = Duration::from_secs(30);
 /// The same for a copy that has a session, and so was not behind.
@@ -51,6 +48,8 @@ pub(super) enum Task {
     PageSets,
     Upkeep,
     Blanking,
+    Ranges,
+    Confirming,
 }
 
 #[derive(Default)]
@@ -85,7 +84,11 @@ pub(super) struct State {
     /// The next page set is due at once, and uses none of these packs.
     pub wanted_set: Option<BTreeSet<PackName>>,
     pub damaged_objects: u64,
-    problems: [Option<String>; 4],
+    /// The last that this copy has uploaded.
+    pub last_segment: Option<SegmentName>,
+    /// How many checks in a row have found that the archive lacks what was uploaded.
+    pub losses: u32,
+    pub problems: [Option<String>; 6],
     /// Set by each poll of a flush, which a long pause between tries would fail with an old problem.
     pub is_flush_waiting: bool,
 }
@@ -102,7 +105,7 @@ impl State {
         own.or(self.archived).unwrap_or(Position(0))
     }
 
-    fn problem(&self) -> Option<String> {
+    pub fn problem(&self) -> Option<String> {
         let lacks_pages = self.progress.as_ref().is_some_and(Progress::lacks_pages);
         let holed = "no copy could supply some pages, so the archive lacks them too";
         let problem = self.problems.iter().flatten().next().cloned();
@@ -172,7 +175,7 @@ impl<C: LiveCopy> Archiver<C> {
             }
             let mut state = self.state.lock();
             (state.progress, state.is_outdated, state.waiting_since) = (None, false, None);
-            state.is_sending_backlog = false;
+            (state.is_sending_backlog, state.last_segment) = (false, None);
         }
     }
 
@@ -320,6 +323,7 @@ impl<C: LiveCopy> Archiver<C> {
             ended = self.upload_log(timeline, end) => ended,
             ended = page_sets => ended,
             ended = self.keep_up(timeline) => ended,
+            never = self.try_ranges(timeline) => Ok(never),
         }
     }
 
@@ -356,33 +360,6 @@ impl<C: LiveCopy> Archiver<C> {
         Ok((progress, end))
     }
 
-    /// Has a new session start if the archive has lost something. Returns whether it is whole.
-    pub(super) async fn confirm(&self, timeline: &Timeline) -> Result<bool> {
-        let believed = self.with_progress(|it| (it.end, it.restorable()))?;
-        let checked = async {
-            self.join(timeline).await?;
-            self.refuse_foreign_log(timeline).await
-        };
-        let checked = checked.await;
-        if let Err(ArchiveError::Diverged(_) | ArchiveError::NotOurs { .. }) = checked {
-            // The next session meets the same, so uploading stops and the status tells.
-            self.note(Task::Log, &checked);
-            self.state.lock().is_outdated = true;
-        }
-        checked?;
-        let (mut found, _) = self.survey(timeline).await?;
-        found.sets_checked(&timeline.spoilt_among(&found.unchecked_sets()).await?);
-        let is_whole = found.end >= believed.0 && found.restorable() >= believed.1;
-        if !is_whole {
-            tracing::warn!(
-                "database {}: objects have gone from the archive. They are being replaced",
-                self.database
-            );
-            self.state.lock().is_outdated = true;
-        }
-        Ok(is_whole)
-    }
-
     /// Has one taken now, whether or not it is due.
     pub fn want_page_set(&self) {
         self.state.lock().wanted_set.get_or_insert_default();
@@ -407,41 +384,8 @@ impl<C: LiveCopy> Archiver<C> {
             lag_ms: age.map_or(0, |it| it.as_millis() as u64),
             last_page_set: progress.and_then(|it| Some(it.last_set?.time)),
             damaged_objects: state.damaged_objects,
-            problem: state.problem().or(doubt.map(|_| in_doubt.to_owned())),
+            problem: (state.problem().or(doubt.map(|_| in_doubt.to_owned())))
+                .or_else(|| self.history.problem_with_chores()),
         })
-    }
-
-    /// Returns once the archive alone could restore the log that an active had applied up to
-    /// `through`, in that epoch.
-    pub async fn flush(&self, through: Lsn) -> Result<()> {
-        let (mut well_at, mut has_asked_for_set) = (Instant::now(), false);
-        loop {
-            let timeline = self.timeline(self.look().ok_or(ArchiveError::NotUploading)?);
-            let epoch = self.inspect(&timeline, |store| store.applied().last.epoch)?;
-            let is_there = {
-                let mut state = self.state.lock();
-                state.wait_for(through.position);
-                state.is_flush_waiting = true;
-                let progress = state.progress.clone().filter(|_| !state.is_outdated);
-                if progress.as_ref().is_some_and(Progress::lacks_pages) && !has_asked_for_set {
-                    has_asked_for_set = true;
-                    state.wanted_set.get_or_insert_default();
-                }
-                let is_trying =
-                    state.wanted_set.is_some() && state.problems.iter().all(Option::is_none);
-                match state.problem().filter(|_| !is_trying) {
-                    Some(problem) if well_at.elapsed() > FLUSH_PROBLEM_TIMEOUT => {
-                        return Err(ArchiveError::Stalled(problem));
-                    }
-                    Some(_) => {}
-                    None => well_at = Instant::now(),
-                }
-                progress.and_then(|it| it.restorable()) >= Some(through.position)
-            };
-            if is_there && epoch >= through.epoch && self.confirm(&timeline).await? {
-                return Ok(());
-            }
-            sleep(FLUSH_POLL).await;
-        }
     }
 }

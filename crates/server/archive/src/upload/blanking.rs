@@ -50,7 +50,9 @@ impl<C: LiveCopy> Archiver<C> {
                 self.note(Task::Blanking, &blanked);
                 if blanked.is_ok() {
                     // Without the note, the next session only prunes sooner.
-                    _ = self.history.note_time_in(&self.pruning_note()).await;
+                    if let Err(error) = self.history.note_time_in(&self.pruning_note()).await {
+                        tracing::warn!("database {}: pruning is not noted: {error}", self.database);
+                    }
                     break;
                 }
                 sleep(RETRY_BLANKING_AFTER).await;

@@ -50,6 +50,7 @@ impl<C: LiveCopy> Archiver<C> {
                     (end, unreadable_since) = (Some(point), None);
                     last_began = Some(began).filter(|_| point.position >= applied.position);
                     self.state.lock().log_end = Some(point);
+                    self.state.lock().last_segment = Some(name);
                     self.with_progress(|it| it.end = point.position)?;
                     self.note(Task::Log, &Ok(()));
                 }

@@ -5,6 +5,7 @@
 
 mod archiver;
 mod blanking;
+mod flushing;
 mod foreign;
 mod future_times;
 mod joining;
@@ -12,6 +13,7 @@ mod log;
 mod marking;
 mod page_sets;
 mod pruning;
+mod ranges;
 mod relief;
 mod stall_notes;
 mod tails;

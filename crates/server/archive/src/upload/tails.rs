@@ -17,11 +17,20 @@ const UPLOAD_TAIL_AFTER: Duration = Duration::from_secs(3);
 impl<C: LiveCopy> Archiver<C> {
     /// The status tells of log in doubt, whether or not this succeeds.
     pub(super) async fn keep_uploading_tails(&self) -> Infallible {
-        let mut uploaded = None;
+        let (mut uploaded, mut has_failed) = (None, false);
         loop {
             sleep(RETRY_AFTER).await;
             if self.in_doubt_for() > Some(UPLOAD_TAIL_AFTER) {
-                uploaded = self.upload_tail(uploaded).await.ok().or(uploaded);
+                match self.upload_tail(uploaded).await {
+                    Ok(end) => (uploaded, has_failed) = (Some(end), false),
+                    Err(ArchiveError::NotUploading) => {}
+                    Err(_) if has_failed => {}
+                    Err(error) => {
+                        has_failed = true;
+                        let database = self.database;
+                        tracing::warn!("database {database}: the log in doubt is not archived: {error}");
+                    }
+                }
             }
         }
     }

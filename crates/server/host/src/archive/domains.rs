@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use candor_archive::{ArchiveError, History};
-use candor_cluster::{DomainLimits, sleep_aligned};
+use candor_archive::{ArchiveError, Chore, History};
+use candor_cluster::{CoordinatorError, DomainLimits, sleep_aligned};
 use candor_disk::DatabaseId;
 use futures_util::{StreamExt, stream};
 
@@ -34,29 +34,36 @@ impl Archiving {
         };
         let archiving = self.clone();
         let noting = async move { archiving.note_domain(domain, None).await };
-        (archive.runtime.spawn(noting).await).is_ok_and(|it| it.is_some())
+        (archive.runtime.spawn(noting).await).is_ok_and(|it| it.is_ok())
     }
 
     /// Another node may write other limits at the same time. Whichever writes last sees the latest afterwards.
-    async fn note_domain(&self, domain: String, mut written: Option<DomainLimits>) -> Option<()> {
-        let history = &self.archive.get()?.history;
+    async fn note_domain(
+        &self,
+        domain: String,
+        mut written: Option<DomainLimits>,
+    ) -> Result<(), ArchiveError> {
+        let history = &self
+            .archive
+            .get()
+            .ok_or(ArchiveError::NotUploading)?
+            .history;
         loop {
             let name = domain.clone();
             let read = (self.node).with_coordinator(async move |it| it.domain(&name).await);
-            let limits = read.await.ok()?.limits;
+            let limits = read.await.map_err(unknown_limits)?.limits;
             if written == Some(limits) {
-                return Some(());
+                return Ok(());
             }
-            history.note_domain(&domain, &limits).await.ok()?;
+            history.note_domain(&domain, &limits).await?;
             written = Some(limits);
         }
     }
 
-    async fn note_all_domains(&self, history: &History) -> Option<()> {
+    async fn note_all_domains(&self, history: &History) -> Result<(), ArchiveError> {
         let list = (self.node).with_coordinator(async move |it| it.domains(usize::MAX).await);
-        let domains = list.await.ok()?;
-        let mut noted =
-            BTreeMap::<_, DomainLimits>::from_iter(history.domain_notes().await.ok()?.0);
+        let domains = list.await.map_err(unknown_limits)?;
+        let mut noted = BTreeMap::<_, DomainLimits>::from_iter(history.domain_notes().await?.0);
         let writes = Vec::from_iter(domains.into_iter().map(|domain| {
             let written = noted.remove(&domain);
             self.note_domain(domain, written)
@@ -65,8 +72,12 @@ impl Archiving {
         while let Some(written) = writes.next().await {
             written?;
         }
-        Some(())
+        Ok(())
     }
+}
+
+fn unknown_limits(error: CoordinatorError) -> ArchiveError {
+    ArchiveError::Stalled(format!("the coordinator does not tell them: {error}"))
 }
 
 /// An archive that was begun later, or resumed from an older copy, must have the limits too.
@@ -80,7 +91,11 @@ pub(super) async fn keep_noting_domains(archiving: Arc<Archiving>) {
             && label != whole_in
             && orders.borrow().members.has_had_domain_limits
             && archive.archivers.lock().contains_key(&KEEPER_OF_LIMITS);
-        if is_due && (archiving.note_all_domains(&archive.history).await).is_some() {
+        let outcome = match is_due {
+            true => archiving.note_all_domains(&archive.history).await,
+            false => Ok(()),
+        };
+        if archive.history.note_chore(Chore::Domains, &outcome) && is_due {
             whole_in = label;
         }
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use candor_archive::{ArchiveError, CompletenessMark, UnixMs};
+use candor_archive::{ArchiveError, Chore, CompletenessMark, UnixMs};
 use candor_cluster::ArchivedEnd;
 use candor_disk::DatabaseId;
 use futures_util::future::join_all;
@@ -27,8 +27,18 @@ impl NodeState {
 }
 
 impl Archiving {
-    /// Saves the marks of all the databases that this node uploads.
+    /// Saves the marks of all the databases that this node uploads. The status tells if that keeps failing.
     pub(super) async fn save_marks(
+        &self,
+        archive: &Archive,
+        flushed: Option<DatabaseId>,
+    ) -> Result<(), ArchiveError> {
+        let outcome = self.try_saving_marks(archive, flushed).await;
+        archive.history.note_chore(Chore::Marks, &outcome);
+        outcome
+    }
+
+    async fn try_saving_marks(
         &self,
         archive: &Archive,
         flushed: Option<DatabaseId>,
@@ -91,7 +101,6 @@ impl Archiving {
     }
 }
 
-/// The uploaders report what is wrong with the archive.
 pub(super) async fn keep_saving_marks(archiving: Arc<Archiving>) {
     let archive = archiving.archive.get().expect("it has just been set");
     let mut turns = tokio::time::interval(SAVE_MARKS_EVERY);

@@ -19,8 +19,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use candor_archive::{
-    ArchiveError, Archiver, Beginning, ForeignLog, History, Settings, Status, Timings, UnixMs,
-    Verification,
+    ArchiveError, Archiver, Beginning, Chore, ForeignLog, History, Settings, Status, Timings,
+    UnixMs, Verification,
 };
 use candor_cluster::ArchivedEnd;
 use candor_disk::DatabaseId;
@@ -317,7 +317,8 @@ impl Archiving {
                         archiver.note_saved(time, (timeline, through.position));
                     }
                     self.save_marks(archive, Some(id)).await?;
-                    _ = archive.history.note_new_histories().await;
+                    let noted = archive.history.note_new_histories().await;
+                    archive.history.note_chore(Chore::NewHistories, &noted);
                     Ok(Told::Flushed)
                 };
                 flush.await
@@ -363,13 +364,12 @@ async fn last_timeline(history: History, runtime: &Handle, database: DatabaseId)
     listed.ok()?.ok()?.ok()
 }
 
-/// The uploaders report what is wrong with the archive.
 async fn follow_histories(history: History) {
     let mut counted: Option<Instant> = None;
     loop {
-        _ = history.note_new_histories().await;
+        history.note_chore(Chore::NewHistories, &history.note_new_histories().await);
         if counted.is_none_or(|it| it.elapsed() > COUNT_REMNANTS_EVERY)
-            && history.count_remnants().await.is_ok()
+            && history.note_chore(Chore::Remnants, &history.count_remnants().await)
         {
             counted = Some(Instant::now());
         }

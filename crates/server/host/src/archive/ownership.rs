@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use candor_archive::{ArchiveError, History, Label, Mismatch, Ownership, Takeover};
+use candor_archive::{ArchiveError, Chore, History, Label, Mismatch, Ownership, Takeover};
 use candor_cluster::{ArchiveRecord, Coordinator, CoordinatorError};
 use futures_util::future::join_all;
 
@@ -79,6 +79,9 @@ impl Archiving {
         {
             return Err(history.mismatch(Mismatch::Unlabelled).into());
         }
+        if matches!(takeover, Takeover::Begin | Takeover::BeginAnew) {
+            history.bucket().check().await?;
+        }
         self.check_that_archive_is_shared(history).await?;
         let new = |is_unfinished| ArchiveRecord {
             id,
@@ -153,10 +156,9 @@ pub(super) async fn follow_record(archiving: Arc<Archiving>, history: History) {
     }
 }
 
-/// The uploaders report why that cannot be done.
 pub(super) async fn follow_secret(history: History) {
     let mut ownership = history.watch_ownership();
-    while history.follow_secret().await.is_err() {
+    while !history.note_chore(Chore::Secret, &history.follow_secret().await) {
         _ = tokio::time::timeout(READ_RECORD_EVERY, ownership.changed()).await;
     }
 }
