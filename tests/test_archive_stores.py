@@ -29,7 +29,7 @@ class Stores(ArchiveCase):
         self.await_flush()
         expected = self.all_mail()
         self.cluster.stop()
-        restored = self.restore("restored", "--archive-key", self.key)
+        restored = self.restore("restored")
         self.assertEqual(self.all_mail(restored), expected)
 
     def discard_after_a_restore(self, litter):
@@ -39,7 +39,7 @@ class Stores(ArchiveCase):
         self.await_flush()
         self.cluster.stop()
         litter(self.archive.path / history)
-        self.cluster = self.restore("second", "--archive-key", self.key, archive=self.archive.url, archive_key=self.key)
+        self.cluster = self.restore("second", archive=self.archive.url, archive_key=self.key)
         self.assertEqual(self.all_mail(), expected)
         self.cluster.command("database confirm-accounts", "--all").check_returncode()
         self.await_flush()

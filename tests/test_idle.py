@@ -187,3 +187,34 @@ class Partitions(IdleCase):
         self.network.partition([self.leader], [*self.passives, self.cluster.etcd])
         self.assert_pushed(self.passives[0], self.idlers)
         self.assertGreater(metric(self.leader, "idle_interests"), 0)
+
+
+class BehindARelay(IdleCase):
+    """The session's node reaches neither etcd nor any copy, only a fifth node."""
+
+    def setUp(self):
+        super().setUp()
+        self.cluster = NetworkCluster(self.folder, nodes=5, databases=1, users=1)
+        self.addCleanup(self.cluster.destroy)
+        self.cluster.start()
+        self.holders = [self.cluster.node(copy["node"]) for copy in self.cluster.databases()[0]["copies"]]
+        outsider = [node for node in self.cluster.nodes if node not in self.holders][-1]
+        self.idlers = [Idler(outsider.imap(USER))]
+        self.cluster.network.partition([outsider], [*self.holders, self.cluster.etcd]).wait_for_effect()
+        self.assert_pushed(self.holders[0], self.idlers)
+
+    def leader_and_others(self):
+        leader = self.cluster.node(wait_until(lambda: self.holders[0].status()["databases"][0]["active"], "an active"))
+        return leader, [node for node in self.holders if node is not leader]
+
+    def test_news_comes_after_each_switchover(self):
+        for _ in range(3):
+            leader, (heir, _) = self.leader_and_others()
+            leader.admin("POST", "/v1/databases/0/switchover", {"to": heir.id})
+            wait_until(lambda it=leader: self.leader_and_others()[0] is not it, "the switchover")
+            self.assert_pushed(heir, self.idlers)
+
+    def test_and_after_the_active_is_deposed_without_knowing_it(self):
+        leader, others = self.leader_and_others()
+        self.cluster.network.partition([leader], [*others, self.cluster.etcd])
+        self.assert_pushed(others[0], self.idlers)

@@ -68,6 +68,7 @@ pub async fn run(options: Options) -> anyhow::Result<bool> {
     sleep(QUIET).await;
     let bytes_before = holder.resident_bytes()?;
 
+    let began = std::time::Instant::now();
     let mut crowd = Crowd::gather(&cluster, count).await?;
     timeout(NEWS_TIMEOUT, await_interests(&cluster, count)).await??;
     let (calls, cpu) = (
@@ -77,6 +78,12 @@ pub async fn run(options: Options) -> anyhow::Result<bool> {
     sleep(QUIET).await;
     let load = (holder.cpu_time()? - cpu).div_duration_f64(QUIET);
     let calls = admin.metric("candor_calls_total").await? - calls;
+    // A session reads again after two minutes without news.
+    let allowed_calls = if began.elapsed().as_secs() < 120 {
+        0
+    } else {
+        count
+    };
     let bytes_at_rest = holder.resident_bytes()?;
     println!(
         "{count} sessions idle on node {HOLDER}, {} TLS",
@@ -104,7 +111,7 @@ pub async fn run(options: Options) -> anyhow::Result<bool> {
         bytes / 1_000_000,
     );
     let is_small = options.tls || each(bytes.saturating_sub(bytes_before)) < MAX_BYTES_A_SESSION;
-    let is_met = is_small && calls == 0;
+    let is_met = is_small && calls as usize <= allowed_calls;
     println!("{}", if is_met { "PASS" } else { "FAIL" });
     Ok(is_met)
 }

@@ -49,10 +49,7 @@ impl History {
                 .remove(&chore)
                 .is_some_and(|it| it.problem.is_some())
             {
-                tracing::info!(
-                    "it is no longer so of the archive that {}",
-                    chore.consequence()
-                );
+                tracing::info!("this problem of the archive has ended: {}", chore.consequence());
             }
             return true;
         };

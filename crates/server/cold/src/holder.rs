@@ -120,7 +120,9 @@ impl Holder {
             Ok(_) => "its answer is wrong".to_owned(),
             Err(fault) => fault.to_string(),
         };
-        Err(format!("it needs GetObject with a range, which failed: {why}"))
+        Err(format!(
+            "it needs GetObject with a range, which failed: {why}"
+        ))
     }
 
     pub async fn write(&self, name: String, bytes: Bytes) -> Result<(), Fault> {

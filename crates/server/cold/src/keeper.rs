@@ -384,7 +384,9 @@ impl ColdMail {
             && note.is_worth_saving_after(&before)
             && let Err(why) = note.save(self, database).await
         {
-            tracing::warn!("database {database}: the next active will repeat this walk, since {why}");
+            tracing::warn!(
+                "database {database}: the next active will repeat this walk, since {why}"
+            );
         }
         Ok(tally)
     }

@@ -360,7 +360,9 @@ impl HostedCopy {
                 .update(|it| it.believe(copies.node.me()));
         }
         if !is_serving && open.was_serving {
-            open.interests = Interests::default();
+            for recipient in std::mem::take(&mut open.interests).recipients() {
+                copies.peers.tell(recipient, Word::Forgotten(self.id));
+            }
         }
         open.was_serving = is_serving;
         // Not the epoch that is merely claimed: until a commit, the old active may still take

@@ -66,7 +66,7 @@ impl Dispatcher {
                 if let (Some(_), &Asker::Peer(from, _)) = (interest, &asker)
                     && self.peers.questions.of(to).is_some()
                 {
-                    self.peers.debts.note_relay(from, to);
+                    self.peers.debts.note_relay(from, to, database);
                 }
                 let room = self.peers.questions.relays.admit(&call.request, bytes);
                 let question = self.copies.question_for(database, call, interest);

@@ -10,6 +10,12 @@ use crate::copies::Copies;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 impl Copies {
+    /// Whether this node's copy of the database is its active, as far as it knows.
+    pub fn is_serving(&self, database: DatabaseId) -> bool {
+        let is_serving = |it: &Database| it.replica().serving().is_some();
+        (self.get(&database)).is_some_and(|copy| copy.inspect(is_serving) == Ok(true))
+    }
+
     /// Waits until two clocks agree that some are due, and gives their databases. While no redirect
     /// waits, this sleeps.
     pub async fn await_due_redirects(&self) -> Vec<DatabaseId> {

@@ -42,10 +42,11 @@ pub struct DueRedirect {
     pub account: Address,
 }
 
-/// Each gets `Done`, even if the redirect is gone.
+/// Each gets `Done`, even if the redirect is gone, except as `Postpone` says.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum OutboxStep {
     /// Before each try. It takes the entry of `due` off the schedule, and sets the next try.
+    /// Only one try can take an entry, and so claim the redirect. The others get `NoSuchMessage`.
     Postpone { due: u64, unix_seconds: u64 },
     /// The relay has taken it.
     Remove,

@@ -185,14 +185,14 @@ pub(crate) fn edit(
     } = step
     {
         let account = account.clone();
-        schedule::remove(
-            pages,
-            &DueRedirect {
-                unix_seconds,
-                id,
-                account,
-            },
-        )?;
+        let due = DueRedirect {
+            unix_seconds,
+            id,
+            account,
+        };
+        if !schedule::take(pages, &due)? {
+            return Err(Refusal::NoSuchMessage.into());
+        }
     }
     let Some(mut mailbox) = mailbox else {
         return Ok(());

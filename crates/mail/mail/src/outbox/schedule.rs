@@ -70,6 +70,12 @@ pub(crate) fn remove(pages: &mut dyn WritePages, due: &DueRedirect) -> Result<()
     Ok(())
 }
 
+/// Returns whether the entry was there.
+pub(crate) fn take(pages: &mut dyn WritePages, due: &DueRedirect) -> Result<bool> {
+    let was_there = TREE.get(pages, &key(due))?.is_some();
+    remove(pages, due).map(|()| was_there)
+}
+
 /// For an account that leaves the database. Nobody would come back for its entries.
 pub(crate) fn remove_all_of(pages: &mut dyn WritePages, account: &Address) -> Result<()> {
     for key in records::keys(pages, TREE, KeyRange::prefix(&[DUE]), usize::MAX)? {

@@ -60,6 +60,8 @@ fn a_redirect_waits_ever_longer_and_leaves_nothing_behind() {
     for (due, unix_seconds, next) in [(1005, 1100, 1150), (1150, 90_000, 91_800)] {
         assert_eq!(due_times(&mut lone, unix_seconds), [due]);
         lone.must(ANN, edit(1, OutboxStep::Postpone { due, unix_seconds }));
+        let second_claim = lone.change(ANN, edit(1, OutboxStep::Postpone { due, unix_seconds }));
+        assert_eq!(second_claim, Err(Refusal::NoSuchMessage));
         assert_eq!(due_times(&mut lone, u64::MAX), [next]);
     }
     lone.must(ANN, edit(1, OutboxStep::Remove));

@@ -10,9 +10,11 @@ use candor_mail::{
     Address, Answer, Change, DELIVERY_LEVEL, Delivered, Delivery, Incarnation, Letter,
     MAX_SEEN_NOTES, Operation, Query, Redirect, Refusal, SeenNote, Wish,
 };
+use tokio::time::Instant;
 
 use super::Relay;
 use super::attempt::Attempt;
+use super::full_outbox::{MAX_WAIT_FOR_ROOM, has_made_room};
 use super::pinned::Pinned;
 use crate::MailService;
 
@@ -27,14 +29,19 @@ pub(crate) async fn deliver(
         account: account.clone(),
         incarnation,
     };
-    if service.level() >= DELIVERY_LEVEL {
+    let began = Instant::now();
+    while service.level() >= DELIVERY_LEVEL {
         let change = Change::Deliver(delivery.clone().into());
         match service.ask(account, Operation::Change(change)).await {
             Ok(Answer::Delivered(it)) if it.choices.len() == delivery.wishes.len() => {
                 return Ok(it);
             }
             // The active has not heard of the level yet.
-            Err(Refusal::Invalid(_)) => {}
+            Err(Refusal::Invalid(_)) => break,
+            Err(Refusal::Unavailable)
+                if delivery.wishes.iter().any(|it| !it.redirects.is_empty())
+                    && began.elapsed() < MAX_WAIT_FOR_ROOM
+                    && Box::pin(has_made_room(service, account)).await => {}
             other => return Err(other.err().unwrap_or(Refusal::Unavailable)),
         }
     }

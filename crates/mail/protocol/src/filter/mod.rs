@@ -10,6 +10,7 @@
 mod attempt;
 mod compiled;
 mod duplicates;
+mod full_outbox;
 mod including;
 mod level_5;
 mod outbox;

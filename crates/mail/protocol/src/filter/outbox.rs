@@ -61,26 +61,39 @@ impl<S: MailService> Retries<S> {
         })
     }
 
-    /// The try goes on alone. Nothing happens if the redirect's last one has not ended.
-    pub async fn begin(self: &Arc<Self>, due: DueRedirect) {
+    /// The try goes on alone. It is dropped unless it `is_wanted` when its turn comes, and the redirect
+    /// then stays due. Returns false if the redirect's last try has not ended.
+    pub async fn begin(
+        self: &Arc<Self>,
+        due: DueRedirect,
+        is_wanted: impl Fn() -> bool + Send + Sync + 'static,
+    ) -> bool {
         let key = (due.account.clone(), due.id.0);
         if !self.begun.lock().insert(key.clone()) {
-            return;
+            return false;
         }
         let (place, retries) = (self.places.clone().acquire_owned().await, self.clone());
         tokio::spawn(async move {
-            if retries.in_turn(&due).await.is_err() {
+            if retries.in_turn(&due, is_wanted).await.is_err() {
                 tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
             }
             retries.begun.lock().remove(&key);
             drop(place);
         });
+        true
     }
 
-    async fn in_turn(&self, due: &DueRedirect) -> Result<(), Refusal> {
+    async fn in_turn(
+        &self,
+        due: &DueRedirect,
+        is_wanted: impl Fn() -> bool,
+    ) -> Result<(), Refusal> {
         let new = || Semaphore::new(MAX_TRIES_OF_ACCOUNT);
         let of_account = self.turns_of_accounts.get_or_make(&due.account, new);
         let _turns = (of_account.acquire().await, self.turns.acquire().await);
+        if !is_wanted() {
+            return Ok(());
+        }
         Box::pin(retry(&self.service, &self.settings, due)).await
     }
 }
@@ -93,11 +106,15 @@ async fn retry(
     let (account, id) = (&due.account, due.id);
     let edit = |step| service.ask(account, Operation::Change(Change::EditOutbox { id, step }));
     let now = service.unix_seconds().await.ok_or(Refusal::Unavailable)?;
-    edit(OutboxStep::Postpone {
+    let claim = OutboxStep::Postpone {
         due: due.unix_seconds,
         unix_seconds: now,
-    })
-    .await?;
+    };
+    match edit(claim).await {
+        // Another try has claimed it, perhaps on the database's former node.
+        Err(Refusal::NoSuchMessage) => return Ok(()),
+        claimed => claimed?,
+    };
     let query = Operation::Query(Query::Outbox { only: Some(id) });
     let queued = match service.ask(account, query).await {
         Ok(Answer::Redirects(mut found)) => found.pop(),

@@ -175,7 +175,7 @@ impl<C: LiveCopy> Archiver<C> {
             }
             let mut state = self.state.lock();
             (state.progress, state.is_outdated, state.waiting_since) = (None, false, None);
-            (state.is_sending_backlog, state.last_segment) = (false, None);
+            state.is_sending_backlog = false;
         }
     }
 
@@ -323,6 +323,7 @@ impl<C: LiveCopy> Archiver<C> {
             ended = self.upload_log(timeline, end) => ended,
             ended = page_sets => ended,
             ended = self.keep_up(timeline) => ended,
+            never = self.keep_confirming(timeline) => Ok(never),
             never = self.try_ranges(timeline) => Ok(never),
         }
     }

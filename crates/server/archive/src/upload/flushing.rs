@@ -1,5 +1,6 @@
 //! Finding out whether the archive has what was uploaded, and waiting until it does.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
 use candor_store::Lsn;
@@ -16,6 +17,7 @@ const FLUSH_POLL: Duration = Duration::from_millis(20);
 const FLUSH_PROBLEM_TIMEOUT: Duration = Duration::from_secs(5);
 /// After this many in a row, uploading again is no cure.
 const MAX_LOSSES: u32 = 4;
+const CONFIRM_AGAIN_AFTER: Duration = Duration::from_secs(10);
 const KEEPS_LOSING: &str = "the archive keeps losing what is uploaded, or cannot serve it. The node's log names the objects";
 
 impl<C: LiveCopy> Archiver<C> {
@@ -43,6 +45,18 @@ impl<C: LiveCopy> Archiver<C> {
             self.note_loss();
         }
         Ok(is_whole)
+    }
+
+    /// So that the status tells when the archive has stopped losing uploads.
+    pub(super) async fn keep_confirming(&self, timeline: &Timeline) -> Infallible {
+        loop {
+            sleep(CONFIRM_AGAIN_AFTER).await;
+            if self.state.lock().losses >= MAX_LOSSES
+                && let Err(error) = self.confirm(timeline).await
+            {
+                self.note(Task::Confirming, &Err::<(), _>(error));
+            }
+        }
     }
 
     fn note_loss(&self) {

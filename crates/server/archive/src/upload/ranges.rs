@@ -15,7 +15,7 @@ use crate::{ArchiveError, Result};
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(5);
 
 impl<C: LiveCopy> Archiver<C> {
-    /// Once in each session that uploads log, and again for as long as it fails.
+    /// Once in each session, as soon as this copy has uploaded log, and again for as long as it fails.
     pub(super) async fn try_ranges(&self, timeline: &Timeline) -> Infallible {
         loop {
             sleep(RETRY_AFTER).await;
@@ -30,6 +30,11 @@ impl<C: LiveCopy> Archiver<C> {
                         repair and restores need. Run `candor doctor`";
                     let outcome = Err::<(), _>(ArchiveError::Stalled(problem.to_owned()));
                     self.note(Task::Ranges, &outcome);
+                }
+                // It may have been pruned.
+                Err(ArchiveError::Damaged(_)) => {
+                    (self.state.lock().last_segment).take_if(|it| *it == segment);
+                    self.note(Task::Ranges, &Ok(()));
                 }
                 Err(_) => {}
             }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use candor_disk::DatabaseId;
 use candor_replica::NodeId;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -19,6 +20,8 @@ pub(crate) struct Debts {
     incurred: Notify,
     /// For each node, those whose interests this one has carried there.
     relayed: Mutex<BTreeMap<NodeId, BTreeSet<NodeId>>>,
+    /// The same, for each database.
+    relayed_for: Mutex<BTreeMap<DatabaseId, BTreeSet<NodeId>>>,
 }
 
 impl Debts {
@@ -28,8 +31,14 @@ impl Debts {
     }
 
     /// Must come before the call is passed on.
-    pub fn note_relay(&self, from: NodeId, to: NodeId) {
+    pub fn note_relay(&self, from: NodeId, to: NodeId, database: DatabaseId) {
         self.relayed.lock().entry(to).or_default().insert(from);
+        (self.relayed_for.lock().entry(database).or_default()).insert(from);
+    }
+
+    /// The nodes whose interests this one has carried to that database since the last call.
+    pub fn take_askers_of(&self, database: DatabaseId) -> BTreeSet<NodeId> {
+        (self.relayed_for.lock().remove(&database)).unwrap_or_default()
     }
 
     /// Hints from `node` may have been lost, and with them those that were for others.

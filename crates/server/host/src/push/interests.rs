@@ -64,6 +64,10 @@ impl Interests {
         forgotten
     }
 
+    pub fn recipients(&self) -> BTreeSet<Recipient> {
+        self.held.iter().map(|it| it.1).collect()
+    }
+
     /// Uses up the interests in an account.
     pub fn take(&mut self, account: AccountKey) -> impl Iterator<Item = Recipient> {
         let [first, last] = [0, u32::MAX].map(|node| (account, Recipient::direct(NodeId(node))));

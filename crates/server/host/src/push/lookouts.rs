@@ -18,6 +18,8 @@ use super::Interest;
 pub(super) const TURNS: usize = 2;
 /// A mailbox that awaits a repair must not hold up the others.
 pub(super) const LONGEST_TURN: Duration = Duration::from_millis(250);
+/// A session then reads without a cause, so that no lost notice leaves it deaf.
+pub(super) const LONGEST_SILENCE: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Cause {
@@ -134,8 +136,13 @@ impl Bell {
     }
 
     pub async fn rung(&mut self) {
-        (self.rings.changed().await).expect("an account's ringer outlives its bells");
-        self.needs_turn = *self.rings.borrow() == Cause::Doubt;
+        self.needs_turn = match timeout(LONGEST_SILENCE, self.rings.changed()).await {
+            Ok(rung) => {
+                rung.expect("an account's ringer outlives its bells");
+                *self.rings.borrow() == Cause::Doubt
+            }
+            Err(_) => true,
+        };
     }
 }
 

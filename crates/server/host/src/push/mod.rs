@@ -9,11 +9,15 @@
 //! | what happens | how their node finds out |
 //! |---|---|
 //! | another copy takes over | the coordinator and each copy tell of the new epoch |
+//! | the same, and the node reaches none of them | [`Word::Forgotten`], from the relay that hears of it |
+//! | the active stops serving | [`Word::Forgotten`] |
 //! | the link to the active, or to the relay, goes down | by itself |
 //! | the relay's link to the active goes down | [`Word::Missed`] |
 //! | the account moves to another database | the release sends a hint |
 //! | a link's queue is full | [`Word::Missed`], once there is room |
 //! | the active drops interests to bound them | [`Word::Forgotten`] |
+//!
+//! Such a notice can be lost in turn. So a session that has heard nothing for two minutes reads anyway.
 
 mod debts;
 mod interests;
@@ -119,6 +123,9 @@ impl Peers {
                 on_route(database, &|it| {
                     it.update(|route| route.heard_of(epoch, active))
                 });
+                for asker in self.debts.take_askers_of(database) {
+                    self.tell(Recipient::direct(asker), Word::Forgotten(database));
+                }
             }
             Word::Missed => self.doubt_hints_from(from),
         }

@@ -10,7 +10,7 @@ use candor_replica::NodeId;
 use tokio::time::{sleep, timeout};
 
 use crate::push::interests::SPARE_INTERESTS;
-use crate::push::lookouts::{Bell, LONGEST_TURN, TURNS};
+use crate::push::lookouts::{Bell, LONGEST_SILENCE, LONGEST_TURN, TURNS};
 use crate::push::{Interest, Interests, Lookouts, Recipient};
 
 const ANN: AccountKey = AccountKey(1);
@@ -85,6 +85,17 @@ async fn only_the_sessions_that_are_concerned_are_woken() {
     assert!(has_rung(&mut bob).await);
     drop((ann, other_ann, bob));
     assert_eq!(lookouts.interest(ONE).accounts, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_session_that_hears_nothing_reads_again_in_the_end() {
+    let mut bell = Lookouts::new().bell(ANN);
+    for _ in 0..2 {
+        let began = tokio::time::Instant::now();
+        timeout(2 * LONGEST_SILENCE, bell.rung()).await.unwrap();
+        assert!(began.elapsed() >= LONGEST_SILENCE);
+        bell.read(async { Ok(()) }).await.unwrap();
+    }
 }
 
 /// Sessions that each read once when they are woken, and never get an answer.
