@@ -49,7 +49,10 @@ impl History {
                 .remove(&chore)
                 .is_some_and(|it| it.problem.is_some())
             {
-                tracing::info!("this problem of the archive has ended: {}", chore.consequence());
+                tracing::info!(
+                    "this problem of the archive has ended: {}",
+                    chore.consequence()
+                );
             }
             return true;
         };

@@ -9,7 +9,7 @@
 //! | what happens | how their node finds out |
 //! |---|---|
 //! | another copy takes over | the coordinator and each copy tell of the new epoch |
-//! | the same, and the node reaches none of them | [`Word::Forgotten`], from the relay that hears of it |
+//! | the same, and the node reaches none of them | its relay passes the epoch on |
 //! | the active stops serving | [`Word::Forgotten`] |
 //! | the link to the active, or to the relay, goes down | by itself |
 //! | the relay's link to the active goes down | [`Word::Missed`] |
@@ -124,6 +124,8 @@ impl Peers {
                     it.update(|route| route.heard_of(epoch, active))
                 });
                 for asker in self.debts.take_askers_of(database) {
+                    // If the epoch is no news to it, it must still leave its interests here again.
+                    self.tell(Recipient::direct(asker), word);
                     self.tell(Recipient::direct(asker), Word::Forgotten(database));
                 }
             }
