@@ -45,6 +45,14 @@ class UntoldMail(ClusterCase):
             self.owner.ok(f"STORE 1 FLAGS (later{number})")
             self.assertIn(PROBE, self.late.ok("STORE 1 FLAGS ()").untagged)
 
+    def test_and_before_a_fetch_marks_mail_as_read_that_it_was_not_told_of(self):
+        for session in (self.owner, self.late):
+            session.ok("SELECT INBOX")
+        for uid in range(1, 11):
+            self.owner.ok("APPEND INBOX (\\Seen)", mail.message(uid))
+            self.owner.ok(f"UID STORE {uid} -FLAGS (\\Seen)")
+            self.assertIn(PROBE, self.late.ok(f"UID FETCH {uid} BODY[]").untagged)
+
     def test_and_before_a_run_of_stores_or_a_fetch_marks_mail_as_read_again(self):
         for number in range(2):
             self.owner.ok("APPEND INBOX (\\Seen)", mail.message(number))

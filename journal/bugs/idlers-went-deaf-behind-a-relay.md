@@ -4,8 +4,10 @@
 
 **Cause.** The old active dropped its interests without a word. News of the epoch went only over direct links.
 
-**Fix.** An active that stops serving tells each holder of an interest, the way that the interest came. A relay passes a new epoch on to the nodes whose interests it has carried, since a deposed active may not know.
-A first version had the relay send only a doubt. The far node then asked the deposed active again and again, which the second test caught.
+**Fix.** An active that stops serving tells each holder of an interest, the way that the interest came. A relay that hears of a new epoch does the same, since a deposed active may not know.
+
+The test of that showed a second bug. The far node relayed every call, of any client, to the active that etcd had last named to it, even if that one was deposed and silent.
+Now a relay tells the epoch to a node that asks for another active than its own, and a route prefers such news to an older record.
 
 No list of cases can be known to be whole, so a session that has heard nothing for two minutes now reads anyway, in turn with the others.
 

@@ -16,7 +16,7 @@ use super::client::{Client, Target};
 pub enum Command {
     /// Say that it has gone back to a backup, so that the nodes do not trust its records
     ///
-    /// The nodes notice `etcdctl snapshot restore` by themselves. Run this after copying its files
+    /// The nodes notice etcd's `snapshot restore` by themselves. Run this after copying its files
     /// back or reverting its machines, before any node can reach it. It needs no running node.
     Restored {
         /// Any node's config

@@ -21,6 +21,8 @@ pub struct Route {
     assignment: Option<Assignment>,
     /// The latest that is known to have been published.
     epoch: Epoch,
+    /// The active of that epoch, if another node has told of it and the coordinator has not.
+    heard_active: Option<NodeId>,
     last_change: u64,
     /// The numbers of the changes that may still be sent again.
     pub(crate) unsettled: BTreeSet<u64>,
@@ -42,6 +44,7 @@ impl Route {
             copies,
             assignment: None,
             epoch: Epoch(0),
+            heard_active: None,
             last_change: 0,
             unsettled: BTreeSet::new(),
             era: Era::default(),
@@ -69,7 +72,7 @@ impl Route {
     pub fn assigned(&mut self, assignment: Assignment) {
         self.active = assignment.serving().unwrap_or(self.active);
         // Even an earlier one, since a restored coordinator counts on from there.
-        self.epoch = assignment.published_epoch;
+        (self.epoch, self.heard_active) = (assignment.published_epoch, None);
         // A restored coordinator may have forgotten a move.
         let last = self.assignment.as_ref().map(|it| it.placement_number);
         if last <= Some(assignment.placement_number) {
@@ -85,7 +88,7 @@ impl Route {
     /// News from a copy, which also reaches a node that is cut off from the coordinator.
     pub fn heard_of(&mut self, epoch: Epoch, active: Option<NodeId>) {
         if epoch > self.epoch {
-            self.epoch = epoch;
+            (self.epoch, self.heard_active) = (epoch, active);
             active.into_iter().for_each(|node| self.add_copy(node));
             self.active = active.unwrap_or(self.active);
         }
@@ -102,8 +105,9 @@ impl Route {
         self.active = active;
     }
 
-    pub(crate) fn recorded_active(&self) -> Option<NodeId> {
-        self.assignment.as_ref()?.serving()
+    /// The active of [`Self::epoch`]. Unlike [`Self::active`], no call's outcome changes it.
+    pub fn recorded_active(&self) -> Option<NodeId> {
+        (self.heard_active).or_else(|| self.assignment.as_ref()?.serving())
     }
 
     /// The highest commit position that any reply has named, with the epoch that gave it.

@@ -63,6 +63,9 @@ impl Dispatcher {
                 return Some((database, Work::Question(question, asker)));
             }
             Question::Relay(to, database, call, interest) => {
+                if let &Asker::Peer(from, _) = &asker {
+                    self.peers.correct_relayed_call(from, database, to);
+                }
                 if let (Some(_), &Asker::Peer(from, _)) = (interest, &asker)
                     && self.peers.questions.of(to).is_some()
                 {

@@ -24,7 +24,7 @@ pub async fn coordinator(config: &Config) -> Verdict {
 }
 
 pub async fn archive(url: &str) -> Verdict {
-    match async { Bucket::open(url)?.check().await }.await {
+    match async { Bucket::open(url)?.check_for_uploads().await }.await {
         Ok(()) => Verdict::Fine(format!("{url} can be read")),
         Err(error) => Verdict::Failed(error.to_string()),
     }

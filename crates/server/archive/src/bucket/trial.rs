@@ -10,14 +10,22 @@ const CONTENT: &[u8] = b"Candor is trying this store, and deletes this object at
 const RANGE: std::ops::Range<usize> = 7..9;
 
 impl Bucket {
-    /// Fails unless it can be listed, and an S3 store has each call that the archive cannot do without.
-    /// It writes nothing to a folder, which may be a bare mount point.
+    /// Fails unless it can be listed. It writes nothing.
     pub async fn check(&self) -> Result<()> {
         if self.is_folder() {
             return self.list_once("").await.map(drop);
         }
         let found = self.request(self.store.list_with_delimiter(None)).await?;
-        found.ok_or_else(|| self.failure("there is no such bucket".to_owned()))?;
+        (found.map(drop)).ok_or_else(|| self.failure("there is no such bucket".to_owned()))
+    }
+
+    /// Also fails unless an S3 store has each call that uploads cannot do without. It writes nothing to
+    /// a folder, which may be a bare mount point.
+    pub async fn check_for_uploads(&self) -> Result<()> {
+        self.check().await?;
+        if self.is_folder() {
+            return Ok(());
+        }
         let name = format!("probe-{}", hex::encode(crate::random::<8>()));
         let written = self.write(&name, Bytes::from_static(CONTENT)).await;
         self.expect("PutObject", written.map(|()| true))?;

@@ -3,6 +3,11 @@
 use super::CoordinatorError;
 use super::backend::Transaction;
 
+/// `compact` needs a revision. A member that is not defragmented raises the alarm again.
+const MAKE_ROOM: &str = "etcd is out of space: as its root, run `etcdctl compact --physical \
+    $(etcdctl get / -w fields | awk '/Revision/ {print $3; exit}')`, \
+    `etcdctl defrag --cluster --command-timeout 10m` and `etcdctl alarm disarm`";
+
 /// A failed write alone does not tell a dead coordinator from a full one. The next read does.
 ///
 /// | was | read works | read fails | write works | write fails |
@@ -75,9 +80,7 @@ impl Health {
 
 fn describe_read_only(cause: &str) -> String {
     let remedy = match cause.contains("space exceeded") {
-        true => {
-            "etcd is out of space: run `etcdctl compact`, `etcdctl defrag` and `etcdctl alarm disarm`"
-        }
+        true => MAKE_ROOM,
         false => "Check the coordinator's disk, quota and log",
     };
     format!(

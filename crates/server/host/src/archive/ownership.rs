@@ -80,7 +80,7 @@ impl Archiving {
             return Err(history.mismatch(Mismatch::Unlabelled).into());
         }
         if matches!(takeover, Takeover::Begin | Takeover::BeginAnew) {
-            history.bucket().check().await?;
+            history.bucket().check_for_uploads().await?;
         }
         self.check_that_archive_is_shared(history).await?;
         let new = |is_unfinished| ArchiveRecord {

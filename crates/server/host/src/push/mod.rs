@@ -9,7 +9,7 @@
 //! | what happens | how their node finds out |
 //! |---|---|
 //! | another copy takes over | the coordinator and each copy tell of the new epoch |
-//! | the same, and the node reaches none of them | its relay passes the epoch on |
+//! | the same, and the node reaches none of them | [`Word::Forgotten`], from the relay that hears of it |
 //! | the active stops serving | [`Word::Forgotten`] |
 //! | the link to the active, or to the relay, goes down | by itself |
 //! | the relay's link to the active goes down | [`Word::Missed`] |
@@ -124,12 +124,22 @@ impl Peers {
                     it.update(|route| route.heard_of(epoch, active))
                 });
                 for asker in self.debts.take_askers_of(database) {
-                    // If the epoch is no news to it, it must still leave its interests here again.
-                    self.tell(Recipient::direct(asker), word);
                     self.tell(Recipient::direct(asker), Word::Forgotten(database));
                 }
             }
             Word::Missed => self.doubt_hints_from(from),
+        }
+    }
+
+    /// A node that needs a relay may hear of a failover from nobody else, and would go on asking the former active.
+    pub(crate) fn correct_relayed_call(&self, asker: NodeId, database: DatabaseId, to: NodeId) {
+        let known = self.node.find_route(database);
+        let known = known.map(|route| route.read(|it| (it.epoch(), it.recorded_active())));
+        if let Some((epoch, Some(active))) = known
+            && active != to
+        {
+            let word = Word::Epoch(database, epoch, Some(active));
+            self.tell(Recipient::direct(asker), word);
         }
     }
 

@@ -23,9 +23,10 @@ impl<T: Transport> Connection<T> {
         (self.known_before_command, self.own_changes) = (known, 0);
     }
 
-    /// Whether a message in this state may have changed since its client last heard of it.
+    /// Whether a message in this state may have changed since its client last heard of it. One that
+    /// came later counts too, since nothing tells whether its flags have changed since.
     pub fn may_have_missed_change(&self, message: &candor_mail::Message) -> bool {
-        let is_later = |it: Watch| message.uid < it.uid_next && message.modseq > it.known.0;
+        let is_later = |it: Watch| message.modseq > it.known.0;
         self.is_ahead_of_news || self.known_before_command.is_some_and(is_later)
     }
 
