@@ -63,10 +63,13 @@ impl Dispatcher {
                 return Some((database, Work::Question(question, asker)));
             }
             Question::Relay(to, database, call, interest) => {
+                if let &Asker::Peer(from, _) = &asker {
+                    self.peers.correct_relayed_call(from, database, to);
+                }
                 if let (Some(_), &Asker::Peer(from, _)) = (interest, &asker)
                     && self.peers.questions.of(to).is_some()
                 {
-                    self.peers.debts.note_relay(from, to);
+                    self.peers.debts.note_relay(from, to, database);
                 }
                 let room = self.peers.questions.relays.admit(&call.request, bytes);
                 let question = self.copies.question_for(database, call, interest);
