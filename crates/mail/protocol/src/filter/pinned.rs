@@ -2,7 +2,9 @@
 
 use candor_mail::{Address, Incarnation, Refusal, Reply, Request};
 use candor_mail::{Answer, Change, Delivered, Delivery, Operation};
+use tokio::time::Instant;
 
+use super::full_outbox::{MAX_WAIT_FOR_ROOM, has_made_room};
 use crate::MailService;
 
 /// Its calls for `account` are refused once that is no longer of this incarnation.
@@ -41,8 +43,20 @@ pub(crate) async fn deliver(
         account: account.clone(),
         incarnation,
     };
-    let change = Change::Deliver(delivery.clone().into());
-    match service.ask(account, Operation::Change(change)).await {
+    let has_redirects = delivery.wishes.iter().any(|it| !it.redirects.is_empty());
+    let began = Instant::now();
+    let outcome = loop {
+        let change = Change::Deliver(delivery.clone().into());
+        let outcome = service.ask(account, Operation::Change(change)).await;
+        let may_be_full = has_redirects && matches!(outcome, Err(Refusal::Unavailable));
+        if !may_be_full
+            || began.elapsed() > MAX_WAIT_FOR_ROOM
+            || !Box::pin(has_made_room(&service, account)).await
+        {
+            break outcome;
+        }
+    };
+    match outcome {
         Ok(Answer::Delivered(it)) if it.choices.len() == delivery.wishes.len() => Ok(it),
         // An active says `Invalid` until it has heard that its cluster was raised to level 6.
         Ok(_) | Err(Refusal::Invalid(_)) => Err(Refusal::Unavailable),
