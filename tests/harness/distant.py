@@ -6,6 +6,7 @@ and a link of 60 ms would take seconds on a busy machine.
 
 import asyncio
 import contextlib
+import os
 import socket
 import subprocess
 import sys
@@ -36,9 +37,11 @@ class Relay:
         while line := await asyncio.to_thread(sys.stdin.readline):
             self.delay_seconds = float(line)
             print("set", flush=True)
+        # An orderly end would complain of each connection that is still open.
+        os._exit(0)
 
     async def forward(self, from_client, to_client):
-        with contextlib.suppress(OSError, asyncio.CancelledError), contextlib.closing(to_client):
+        with contextlib.suppress(OSError), contextlib.closing(to_client):
             from_server, to_server = await asyncio.open_connection("127.0.0.1", self.target)
             requests = asyncio.create_task(self.send_late(from_client, to_server))
             while data := await from_server.read(1 << 16):
