@@ -749,3 +749,7 @@ Nobody else has checked these. [The search](searching-for-chance-failures.md) ha
 | `test_a_copy_with_mail_that_two_disks_and_etcd_forgot_is_kept_and_replaced`, `test_no_node_number_is_used_again_after_an_unseen_restore` and the clone in `test_clones` hide their restore of etcd | They need one that no node notices, which was left to chance |
 | 25 assertions that a log has a line wait for it, for up to 10 s. Exact counts are still exact | A node waits for its log's thread for only 20 ms a second, and nothing promises more |
 | The relay of `test_far_site` and `test_slow_etcd` is a process of its own | It shared an interpreter with the load, so a link of 60 ms took up to 5.6 s. The delay and the load's settings are the same |
+| The two tests of deleted twins bear a twin that is absent for a moment while they wait for mail in it | The new twin is often replaced once more, and the test read it in between. The mail must still arrive there, in the same time |
+| `test_none_is_begun_in_a_folder_that_one_node_has_to_itself` makes node 2 the active | Under node 3 the misconfigured node is the uploader, and the flush rightly fails. No assertion changed |
+| `test_a_running_copy_lets_go_of_a_disk_that_is_taken_away_or_replaced` demands that the summary shows the copy as down at once | Stricter. Only the entry of its node still has 10 s |
+| A test that moves clocks fails unless a process has read one of them while it was wrong | Stricter |

@@ -9,6 +9,7 @@ from harness import mail
 from harness.archive import ArchiveCase, moment
 from harness.cluster import Cluster, address
 from harness.syncing.shuffler import multiappend
+from harness.system import wait_until
 
 USER = address(0)
 
@@ -90,6 +91,8 @@ class AnotherArchive(OwnerCase):
         config.write_text(config.read_text().replace(self.archive.url, f"file://{bare}"))
         node.start()
         self.cluster.wait_healthy()
+        # The passive after the active uploads, and that must not be this node.
+        wait_until(lambda: self.cluster.command("switchover", 0, "--to", 2).returncode == 0, "node 2 to lead")
         token = f"Bearer {node.token}"
         _, answer = node.http("POST", "/v1/archive/begin", token, {"anew": True})
         self.assertIn(b"the same on every node", answer)

@@ -2,10 +2,12 @@
 
 import contextlib
 import io
+import subprocess
 import threading
 
 from harness import mail, proofs
 from harness.case import ClusterCase
+from harness.clock import HOUR, Clock
 from harness.cluster import address
 from harness.fuse import Disk
 
@@ -56,6 +58,13 @@ class Proofs(ClusterCase):
             end()
             sender.join()
             proofs.assert_all_struck()
+
+    def test_a_jump_of_a_clock_counts_once_a_process_has_read_it(self):
+        clock = Clock(self.folder)
+        clock.jump_wall(HOUR)
+        self.assert_unproven("a jump of the clock")
+        subprocess.run([*clock.prefix, "date"], check=True, stdout=subprocess.DEVNULL)
+        proofs.assert_all_struck()
 
     def test_a_time_near_its_limit_is_printed(self):
         with contextlib.redirect_stdout(io.StringIO()) as printed:

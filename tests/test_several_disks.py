@@ -168,6 +168,8 @@ class Mounts(Orders, ClusterCase):
         self.assert_serves_all_mail(node)
         disk.rename(away)
         wait_until(lambda: node.copies()[id]["state"] == "down", "the copy to close")
+        [listed] = (it for it in node.admin("GET", "/v1/status/summary")["databases"] if it["id"] == id)
+        self.assertIn((node.id, "down"), [(it["node"], it["state"]) for it in listed["copies"]])
 
         def is_named():
             return node.id in [it["id"] for it in node.admin("GET", "/v1/status/summary")["nodes"]]

@@ -1,5 +1,6 @@
 """A twin outlasts errors of the disk, and comes back after its own."""
 
+import contextlib
 import os
 import time
 from collections.abc import Callable
@@ -189,7 +190,10 @@ class TwinErrors(ClusterCase):
         def reaches_the_new_twin() -> bool:
             self.active().lmtp().deliver(USER, later)
             sent.append(later)
-            return later.split(b"\r\n")[100] in (self.disks[self.active()].backing / "db0/twin").read_bytes()
+            # A report of the deletion can arrive late. The new twin is then replaced once more.
+            with contextlib.suppress(FileNotFoundError):
+                return later.split(b"\r\n")[100] in (self.disks[self.active()].backing / "db0/twin").read_bytes()
+            return False
 
         sent = [MESSAGE]
         wait_until(reaches_the_new_twin, "mail in the new twin")

@@ -20,7 +20,7 @@
 
 // In nanoseconds. clock.py maps the same file.
 static struct {
-    _Atomic int64_t wall, monotonic, monotonic_seen;
+    _Atomic int64_t wall, monotonic, monotonic_seen, has_misled;
 } *offsets;
 
 static int (*real_clock_gettime)(clockid_t, struct timespec *);
@@ -62,7 +62,9 @@ static struct timespec shifted(struct timespec time, int64_t offset) {
 
 int clock_gettime(clockid_t clock, struct timespec *time) {
     int result = real_clock_gettime(clock, time);
-    if (result == 0) *time = shifted(*time, offset_of(clock));
+    int64_t offset = offset_of(clock);
+    if (result == 0) *time = shifted(*time, offset);
+    if (offset && !offsets->has_misled) offsets->has_misled = 1;
     return result;
 }
 

@@ -10,7 +10,7 @@ import threading
 import time
 from pathlib import Path
 
-from . import mail
+from . import mail, proofs
 from .system import wait_until
 
 SECOND = 1_000_000_000
@@ -20,7 +20,7 @@ STEP_SECONDS = 0.005
 
 
 class Offsets(ctypes.Structure):
-    _fields_ = [(name, ctypes.c_int64) for name in ("wall", "monotonic", "monotonic_seen")]
+    _fields_ = [(name, ctypes.c_int64) for name in ("wall", "monotonic", "monotonic_seen", "has_misled")]
 
 
 class Clock:
@@ -37,12 +37,16 @@ class Clock:
     def jump_wall(self, seconds):
         """Sets the wall clock that far from the true time: ahead, behind, or with 0 right again."""
         self.offsets.wall = int(seconds * SECOND)
+        if seconds:
+            proofs.note_jump(self)
 
     def jump_monotonic(self, seconds):
         """Forward only, as when a virtual machine wakes. Timers fall due all at once."""
         assert seconds >= 0
         with self.jumping:
             self.offsets.monotonic += int(seconds * SECOND)
+        if seconds:
+            proofs.note_jump(self)
 
     @contextlib.contextmanager
     def running_fast(self, factor):

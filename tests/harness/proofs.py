@@ -28,6 +28,8 @@ _unproven: list[Order] = []
 _proven_groups: set[object] = set()
 # These orders have had their time.
 _ended: list[Order] = []
+# A node may be down while its clock is moved. So it is enough that one of the test's clocks has misled a process.
+_moved_clocks: set[object] = set()
 _lock = threading.Lock()
 _thread = threading.local()
 
@@ -37,6 +39,11 @@ def note(injector, description, faults, counts):
     with _lock:
         if group not in _proven_groups:
             _unproven.append(Order(injector, description, {fault: counts.get(fault, 0) for fault in faults}, group))
+
+
+def note_jump(clock) -> None:
+    if not getattr(_thread, "group", None):
+        _moved_clocks.add(clock)
 
 
 def is_awaited(injector):
@@ -97,10 +104,13 @@ def waived():
 def forget_all():
     _unproven.clear()
     _ended.clear()
+    _moved_clocks.clear()
 
 
 def assert_all_struck():
     missed = [order.description for order in _unproven]
+    if _moved_clocks and not any(clock.offsets.has_misled for clock in _moved_clocks):
+        missed.append("a jump of the clock")
     assert not missed, f"these faults never struck, so wait for them, or see harness/proofs.py: {missed}"
 
 

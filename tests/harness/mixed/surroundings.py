@@ -3,6 +3,7 @@
 import contextlib
 import time
 
+from .. import proofs
 from ..clock import HOUR, YEAR, wall_error_seconds
 from ..cluster import address
 from ..imap import ImapError
@@ -111,7 +112,9 @@ def wall_clock_jump(stage, step, dice):
 
     with stage.turn("wall clock", node):
         stage.note(f"  wall clock of {node.id} is off by {seconds} s")
-        node.clock.jump_wall(seconds)
+        # The node may be down throughout. The run demands that each kind strikes at some time.
+        with proofs.waived():
+            node.clock.jump_wall(seconds)
         effect = stage.hold_until(step.seconds, is_seen)
         if dice.random() < 0.5:
             node.clock.jump_wall(0)
