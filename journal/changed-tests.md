@@ -754,3 +754,29 @@ Nobody else has checked these. [The search](searching-for-chance-failures.md) ha
 | `test_a_running_copy_lets_go_of_a_disk_that_is_taken_away_or_replaced` demands that the summary shows the copy as down at once | Stricter. Only the entry of its node still has 10 s |
 | `test_cold_and_held_mail_outlasts_expiry_a_growth_and_restores_and_stays_out_of_sight` cools all seven messages before one is expunged under the hold | It counted six afterwards, but a background walk can cool the seventh first. The count is still exact |
 | A test that moves clocks fails unless a process has read one of them while it was wrong | Stricter |
+
+## Only failures lead to two disks
+
+Nobody else has checked these. [The rule](only-failures-lead-to-two-disks.md) now waits for a third disk that these tests had shown to be passed over.
+
+| test | change |
+|---|---|
+| `a_slow_hung_paused_or_dead_passive_*`, `a_slow_passive_*`, `a_slow_active_is_replaced_*` | They now also run among five nodes, with their old limits. Among three, those limits hold after one wait of at most 4 s, in which no delivery may take over 2.1 s |
+| `a_copy_that_is_cut_off_from_the_active_alone_*`, `an_old_disk_and_a_stale_copy_*`, `a_twin_that_caught_up_once_*`, `newer_patches_alone_repair_a_lagging_passive`, `among_three_nodes_a_failed_passive_*` | The same one wait comes first |
+| `the_coordinator_knows_of_mail_that_came_just_after_the_third_node_froze` | The delivery may take 1.05 s in place of 50 ms |
+| `the_node_that_passed_a_confirmation_on_makes_the_database_wait`, `two_copies_that_lack_the_last_commit_wait_for_the_third` | They make the third disk fail before the message that it must lack. Their verdicts are the same |
+| `positions_saved_at_level_5_still_count_*` | It empties the stand-ins, which would now supply the mail |
+| `log_that_was_dropped_since_no_node_had_room_makes_the_database_wait` | Replaced by `full_stand_ins_keep_all_mail_that_was_confirmed`, which demands the mail |
+| `full_stand_ins_make_mail_wait_and_drop_none` | Mail is put off already when the third disk is full, and the stand-ins get room before mail must flow again |
+| The simulator's stand-ins | They have 1 GiB in place of 2 MiB, unless a scenario gives them less. An active's own files keep 2 MiB |
+| `test_mail_goes_on_without_etcd_when_both_stand_ins_are_full` | Only the two stand-ins have little room. The third spare node had dropped log to take the rest, which it no longer does |
+| `test_without_etcd_the_third_node_has_the_mail_that_its_copy_lacks` | It no longer waits until the node is named. Stricter |
+| The model `three_disks` | Only a copy's own node drops log for room, so `EvictWithoutTrace` is tried there |
+
+## The stand-in's side
+
+Nobody else has checked this.
+
+| change | why |
+|---|---|
+| `two_disks_may_forget_failovers_and_moves_too` excuses a wait only if the forgotten epoch had committed no change | It let any two of its twelve databases wait, whatever they had lost. Stricter in kind. The bound of two has gone, since each wait must now be the one that the fault model lists |

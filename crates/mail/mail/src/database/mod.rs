@@ -14,6 +14,7 @@ mod new_accounts;
 mod packer;
 mod releasing;
 mod reserving;
+mod securing;
 mod shares;
 mod sizes;
 mod slots;
@@ -21,6 +22,7 @@ mod steps;
 mod stopwatch;
 #[cfg(test)]
 mod tests;
+mod uid_ranges;
 mod unproven;
 mod upkeep;
 
@@ -65,6 +67,10 @@ pub struct Clock {
 pub struct Ticket(pub u64);
 
 #[derive(Debug)]
+#[allow(
+    clippy::large_enum_variant,
+    reason = "an action is carried out at once"
+)]
 pub enum Output {
     /// Never `Action::Ready`.
     Action(Action),
@@ -94,6 +100,9 @@ pub struct Database {
     awaiting_commit: VecDeque<(Position, JobId)>,
     /// Changes that are committed, and whose replies wait for a third disk or a note (I6).
     awaiting_third_party: BTreeSet<(Position, JobId)>,
+    /// Mail that came just as the last third disk filled up.
+    awaiting_room: BTreeSet<(Position, JobId)>,
+    uid_ranges: uid_ranges::UidRanges,
     lacks_third_party_since: Option<Duration>,
     /// Jobs whose reservation of UIDVALIDITYs, or new account, the coordinator has yet to note.
     awaiting_note: BTreeSet<(Position, JobId)>,
@@ -138,6 +147,8 @@ impl Database {
             awaiting_memory: BTreeMap::new(),
             awaiting_commit: VecDeque::new(),
             awaiting_third_party: BTreeSet::new(),
+            awaiting_room: BTreeSet::new(),
+            uid_ranges: Default::default(),
             lacks_third_party_since: None,
             awaiting_note: BTreeSet::new(),
             new_accounts: Default::default(),
@@ -275,8 +286,12 @@ impl Database {
             &request.operation,
             Operation::Change(crate::Change::AppendIfPlain { .. })
         );
+        let brings_mail = matches!(&request.operation, Operation::Change(it) if it.brings_mail());
         match can_wait && self.replica.lacks_third_party() {
             true => Some(self.put_off(call, now)),
+            false if brings_mail && self.replica.limit_for_mail().is_some() => {
+                Some(Refusal::NoRoom)
+            }
             false if is_blind && self.replica.is_stalled() => Some(Refusal::NotBegun),
             false => (!self.load.has_room_for(request)).then_some(Refusal::Unavailable),
         }
@@ -337,8 +352,8 @@ impl Database {
         self.shares.restart();
         self.slots.restart();
         self.awaiting_commit.clear();
-        self.awaiting_third_party.clear();
         self.new_accounts = Default::default();
+        self.uid_ranges = Default::default();
         self.changing.clear();
         self.awaiting_proof.clear();
         self.claims = Claims::default();
@@ -397,7 +412,8 @@ impl Database {
                 job.reply_bytes,
             );
             self.leave_queues(id, job.call.request.account.key());
-            self.awaiting_third_party.remove(&(job.log_end, id));
+            self.awaiting_third_party.remove(&(job.tells_of, id));
+            self.awaiting_room.remove(&(job.tells_of, id));
             self.awaiting_note.remove(&(job.log_end, id));
             self.awaiting_memory.remove(&id);
             self.awaiting_quarantine.remove(&id);
@@ -420,6 +436,7 @@ impl Database {
             skips: self.replica.skips(),
             served_seconds: self.served.elapsed().as_secs(),
             undone_hold: UndoneHold::Possible,
+            allowed_uid_ranges: 0,
             cluster_level: (self.cluster_level.as_ref()).map(|it| it.load(Ordering::Relaxed)),
         }
     }

@@ -125,7 +125,7 @@ impl Mailbox<'_> {
         notice: &NewMessage,
     ) -> Result<()> {
         let (tree, inbox) = (self.tree()?, self.folder_named(pages, INBOX)?);
-        inbox.check_room(2, 1)?;
+        self.check_room(&inbox, 2, 1)?;
         let (modseq, mut entries) = (inbox.next_modseq()?, Vec::new());
         if !queued.is_filed {
             stored::share(pages, tree, queued.stored)?;
@@ -185,14 +185,14 @@ pub(crate) fn edit(
     } = step
     {
         let account = account.clone();
-        schedule::remove(
-            pages,
-            &DueRedirect {
-                unix_seconds,
-                id,
-                account,
-            },
-        )?;
+        let due = DueRedirect {
+            unix_seconds,
+            id,
+            account,
+        };
+        if !schedule::take(pages, &due)? {
+            return Err(Refusal::NoSuchMessage.into());
+        }
     }
     let Some(mut mailbox) = mailbox else {
         return Ok(());
