@@ -222,6 +222,7 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | [Splitting the host](splitting-the-host.md) | Parts that depend one way. The simulator runs the node's votes and deletions |
 | [The test schedule](test-schedule.md) | Classes, in three stages |
 | [A faster, steadier suite](test-disks-in-memory.md) | Each test has ext4 in memory, and each disk fault must prove that it struck |
+| [Searching for chance failures](searching-for-chance-failures.md) | The harness waits for faults, logs and answers. Tests are repeated under disturbed timing |
 | [The model](model.md) | It runs the product's own rules |
 | [Mail's pages in the simulator](checking-mail-pages.md) | Checked after every 16th record |
 | [Below io_uring](below-io-uring.md) | Loop devices on a disk that lies |

@@ -6,15 +6,15 @@ import subprocess
 from pathlib import Path
 from types import SimpleNamespace
 
-from harness.case import ClusterCase
 from harness.etcd import Etcd
 from harness.system import wait_until
+from test_etcd_endpoints import OwnNetwork
 
 RUNBOOKS = Path(__file__).parents[1] / "docs/operating/runbooks.md"
 QUOTA_BYTES = 3_000_000
 
 
-class ThreeMembers(ClusterCase):
+class ThreeMembers(OwnNetwork):
     def shell(self, command, text=""):
         variables = {"PATH": os.environ["PATH"], "ETCDCTL_ENDPOINTS": self.members[0].url}
         return subprocess.run(command, shell=True, input=text, capture_output=True, text=True, env=variables)
