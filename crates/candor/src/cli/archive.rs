@@ -169,7 +169,7 @@ impl Command {
             } => {
                 let history = source.open(&url, UnixMs::LATEST).await?;
                 damaged = verify_directly(&history).await?;
-                if super::cold::has_cold_mail(&history).await? {
+                if super::cold::has_cold_mail(&history, UnixMs::LATEST).await? {
                     say(super::cold::UNCHECKED);
                 }
             }

@@ -4,9 +4,13 @@ use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use candor_admin_api::cold::{ColdStatus, ColdUsage};
 use candor_admin_api::status::ClusterStatus;
-use candor_archive::History;
-use candor_cold::Findings;
+use candor_archive::{History, UnixMs};
+use candor_cold::{Coverage, Findings};
+use candor_disk::Disk;
+use candor_mail::{Address, Answer, ColdAnswer, ColdQuery, Query};
+use candor_operations::later_orders::{RestoredPages, ask};
 use candor_process::say;
+use candor_store::Config;
 
 use super::client::Client;
 use super::words::{count, name_nodes};
@@ -20,8 +24,8 @@ const EXIT_CODES: &str = "Exit codes:
 pub const UNCHECKED: &str = "NOT CHECKED: the bodies of cold mail, which lie under cold/ in the archive. \
     `candor cold verify` checks them on a running cluster";
 
-const UNFILLED: &str = "MAY LACK COLD MAIL: this archive was still being given the bodies of cold mail. \
-    A cluster that is restored from it also needs the old cold store, as its own or under `former` in [cold]";
+const NEEDS_STORE: &str = "A cluster that is restored from it also needs the old cold store, as its own \
+    or under `former` in [cold]";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -106,6 +110,15 @@ fn show(cold: &ColdStatus, databases: usize) {
             cold.databases_checked
         )),
     }
+    if cold.stores_differ {
+        say("The nodes do NOT ALL HAVE THE SAME COLD STORE, so no check counts");
+    }
+    if cold.databases_settling > 0 {
+        say(format_args!(
+            "What was copied for {} is read again after `settle_seconds`. Keep the former holder until then",
+            count(cold.databases_settling as u64, "database")
+        ));
+    }
     for it in &cold.holders {
         let site = (it.site.as_ref()).map_or(String::new(), |it| format!(", in site {it}"));
         let failing = (it.problem.as_ref()).map_or(String::new(), |why| {
@@ -146,26 +159,49 @@ fn show_usage(usage: &ColdUsage) {
     }
 }
 
-/// It says so if the archive was still being given the objects.
-pub async fn has_cold_mail(history: &History) -> anyhow::Result<bool> {
-    if candor_cold::is_archive_unfilled(history).await? {
-        say(UNFILLED);
-        return Ok(true);
+/// It says so if the archive may lack objects of the mail that existed `at` that time.
+pub async fn has_cold_mail(history: &History, at: UnixMs) -> anyhow::Result<bool> {
+    match Coverage::read(history).await? {
+        Coverage::NoSign => return Ok(false),
+        Coverage::Unproven => tell_unproven(),
+        Coverage::Since(since) if at < since => say(format_args!(
+            "MAY LACK COLD MAIL: this archive may never have got the bodies of cold mail that was \
+             deleted before {since}. {NEEDS_STORE}"
+        )),
+        Coverage::Since(_) => {}
     }
-    let folders = history.bucket().folders("").await?;
-    Ok(folders.iter().any(|it| it == candor_cold::FOLDER))
+    Ok(true)
+}
+
+fn tell_unproven() {
+    say(format_args!(
+        "MAY LACK COLD MAIL: this archive was still being given the bodies of cold mail. {NEEDS_STORE}"
+    ));
 }
 
 /// The archive's URL, if a cluster that is restored from it needs its objects. It says so.
-pub async fn former_holder(history: &History) -> anyhow::Result<Option<String>> {
-    if !has_cold_mail(history).await? {
-        return Ok(None);
-    }
+pub async fn former_holder(history: &History, at: UnixMs) -> anyhow::Result<Option<String>> {
+    Ok(has_cold_mail(history, at)
+        .await?
+        .then(|| tell_former(history)))
+}
+
+/// The same, for an archive without a sign of cold mail. The restored pages have the last word.
+pub fn former_holder_for(history: &History, copy: &dyn Disk, config: Config) -> Option<String> {
+    let query = || Query::Cold(ColdQuery::HasCooled);
+    let answer = RestoredPages::new(copy, config).read(|it| ask(it, &Address::anyone(), query()));
+    matches!(answer, Some(Answer::Cold(it)) if *it == ColdAnswer::HasCooled(true)).then(|| {
+        tell_unproven();
+        tell_former(history)
+    })
+}
+
+fn tell_former(history: &History) -> String {
     let url = history.bucket().url();
     say(format_args!(
         "NOT COPIED OR CHECKED: the bodies of cold mail, which stay under cold/ in {url}.\n\
          The new cluster depends on that, as a former holder, until `candor cold verify` has filled its \
          own: see docs/operating/cold-mail.md"
     ));
-    Ok(Some(url))
+    url
 }

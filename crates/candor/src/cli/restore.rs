@@ -119,7 +119,6 @@ async fn restore(history: &History, options: &Options, dir: &Path) -> anyhow::Re
         count => count.try_into()?,
     };
     let mut identity = Identity::restored(keys, nodes, old.databases, old.log_bytes);
-    identity.former_holder = super::cold::former_holder(history).await?;
     let mut layout = identity.layout();
     layout.racks = first_racks(&Vec::from_iter(&hosts));
     layout.validate()?;
@@ -138,6 +137,7 @@ async fn restore(history: &History, options: &Options, dir: &Path) -> anyhow::Re
     let at = options.at.unwrap_or(UnixMs::LATEST);
     let mut growth =
         super::restored_growth::plan(history, &layout, at, options.accept_data_loss).await?;
+    identity.former_holder = super::cold::former_holder(history, at).await?;
     let is_wanted =
         |id: &DatabaseId| options.database.is_empty() || options.database.contains(&id.0);
     let mut level = 0;
@@ -169,6 +169,9 @@ async fn restore(history: &History, options: &Options, dir: &Path) -> anyhow::Re
             Err(error) => bail!("{error}. Nothing was restored"),
         };
         tell(database, &restored);
+        if identity.former_holder.is_none() {
+            identity.former_holder = super::cold::former_holder_for(history, disks[0], config);
+        }
         let its_level = super::restored_level::find(disks[0], config)?;
         level = level.max(its_level);
         let settling = settle_work_under_way(NewCopies {

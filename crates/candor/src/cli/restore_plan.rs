@@ -65,7 +65,10 @@ impl PlanOptions {
             left_empty: growth.empty,
             has_every_order,
         };
-        Ok(Some((plan, super::cold::former_holder(&history).await?)))
+        Ok(Some((
+            plan,
+            super::cold::former_holder(&history, at).await?,
+        )))
     }
 }
 

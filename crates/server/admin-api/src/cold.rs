@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::extract::State;
-use candor_cold::{Census, DatabaseReport, Findings, Halt, HolderUsage};
+use candor_cold::{Census, ColdMail, DatabaseReport, Findings, Halt, HolderUsage};
 use candor_cold::{LostMessage, NodeReport, Order, Role};
 use candor_disk::DatabaseId;
 use candor_host::Host;
@@ -28,12 +28,13 @@ const POLL: Duration = Duration::from_millis(100);
 const MAX_POLLS: u32 = 150;
 /// For a flush: long enough for a new active to read its note, or to count a small database.
 const FILL_TIMEOUT: Duration = Duration::from_secs(15);
+const FILL_POLL: Duration = Duration::from_millis(250);
 const MAX_LOSSES_LISTED: usize = 100;
 const NO_STORE: &str = "this node has no cold store; see [cold] in its configuration";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ColdStatus {
-    /// Summed over the last walks of `databases_counted`.
+    /// Summed over the databases' last walks. Those of `databases_counted` have met all their mail.
     #[serde(flatten)]
     pub census: Census,
     pub databases_counted: usize,
@@ -41,8 +42,12 @@ pub struct ColdStatus {
     pub walks: usize,
     pub accounts_walked: u64,
     pub holders: Vec<HolderStatus>,
+    /// The nodes do not all have the same cold store, so no check counts.
+    pub stores_differ: bool,
     /// Those whose objects have all been read from the present holders.
     pub databases_checked: usize,
+    /// Those of them that have given a holder objects, and read them again before a former one may go.
+    pub databases_settling: usize,
     /// When the oldest of those checks began. Absent until every database has had one.
     pub last_full_check: Option<String>,
     /// How many messages no holder can supply, and the first of them.
@@ -87,7 +92,11 @@ impl ColdStatus {
     fn new(nodes: Vec<(NodeId, NodeReport)>, database_count: usize) -> Self {
         let (mut holders, mut lost) = (BTreeMap::new(), BTreeSet::new());
         let mut databases = BTreeMap::<_, DatabaseReport>::new();
+        let (mut urls, mut marks) = (BTreeSet::new(), BTreeSet::new());
         for (node, report) in nodes {
+            let store = report.holders.iter().find(|it| it.role == Role::Store);
+            urls.insert(store.map(|it| it.url.clone()));
+            marks.extend(store.and_then(|it| it.mark.clone()));
             for it in report.holders {
                 let holder = (holders.entry((it.role, it.url.clone()))).or_insert(HolderStatus {
                     role: it.role,
@@ -108,7 +117,10 @@ impl ColdStatus {
         lost.extend(all().flat_map(|it| it.lost.clone()));
         let mut census = Census::default();
         all().filter_map(|it| it.census).for_each(|it| census += it);
-        let checks = Vec::from_iter(all().filter_map(|it| it.checked_unix_seconds));
+        // An active's check is of its own holders.
+        let stores_differ = urls.len() > 1 || marks.len() > 1;
+        let checks = all().filter_map(|it| it.checked_unix_seconds);
+        let checks = Vec::from_iter(checks.filter(|_| !stores_differ));
         let oldest = checks
             .iter()
             .min()
@@ -119,11 +131,13 @@ impl ColdStatus {
         });
         Self {
             census,
-            databases_counted: all().filter(|it| it.census.is_some()).count(),
+            databases_counted: all().filter(|it| it.is_counted).count(),
             walks: all().filter_map(|it| it.accounts_walked).count(),
             accounts_walked: all().filter_map(|it| it.accounts_walked).sum(),
             holders: holders.into_values().collect(),
+            stores_differ,
             databases_checked: checks.len(),
+            databases_settling: all().filter(|it| it.is_settling).count(),
             last_full_check: oldest
                 .and_then(|&it| Some(Timestamp::from_second(it as i64).ok()?.to_string())),
             lost_messages: (all().map(|it| it.findings.unrepairable).sum::<u64>())
@@ -148,50 +162,47 @@ impl Admin {
     /// A new archive has the pages long before it has the objects that they name.
     pub(crate) async fn require_cold_mail_in_archive(&self) -> Result<(), ApiError> {
         let (host, began) = (self.host(), Instant::now());
-        if !host.cold().mail().is_some_and(|it| it.is_configured()) {
-            return Ok(());
-        }
         host.node().await_level().await?;
-        while host.node().level() >= COLD_LEVEL {
-            let mut lacking = BTreeSet::from_iter(host.layout().database_ids());
-            for (_, report) in self.events.cold_reports(FILL_TIMEOUT).await {
-                let is_filled = |id: &_| {
-                    report
-                        .databases
-                        .get(id)
-                        .is_some_and(|it| it.is_archive_filled)
-                };
-                lacking.retain(|id| !is_filled(id));
-            }
-            match lacking.first() {
-                None => break,
-                Some(database) if began.elapsed() > FILL_TIMEOUT => {
-                    return Err(ApiError::Archive(format!(
-                        "database {database}: the archive has its log and pages, but may still lack \
-                         bodies of its cold mail. `candor cold status` shows how far their copying is"
-                    )));
+        let Some(mail) = (host.cold().started()).filter(|_| host.node().level() >= COLD_LEVEL)
+        else {
+            return Ok(());
+        };
+        loop {
+            let all = Vec::from_iter(host.layout().database_ids());
+            let why = match mail.is_archive_filled(host.cold(), &all).await {
+                Ok(true) => return Ok(()),
+                Ok(false) if mail.is_configured() => {
+                    "`candor cold status` shows how far their copying is".to_owned()
                 }
-                Some(_) => tokio::time::sleep(POLL).await,
+                Ok(false) => "If only the cold store has them, put [cold] back in the configs. \
+                    See `candor cold status`"
+                    .to_owned(),
+                Err(why) => format!("That cannot be checked: {why}"),
+            };
+            if began.elapsed() > FILL_TIMEOUT {
+                return Err(ApiError::Archive(format!(
+                    "the archive has the log and pages, but may lack bodies of cold mail. {why}"
+                )));
             }
+            tokio::time::sleep(FILL_POLL).await;
         }
-        Ok(())
     }
 
     /// Of all databases. If one fails, the others still do their part.
     async fn give_cold_order(&self, order: Order) -> Result<Findings, ApiError> {
         let host = self.host();
-        let settings = host
-            .cold()
-            .mail()
-            .filter(|it| it.is_configured())
-            .map(|it| it.settings());
-        if settings.is_none_or(|it| order == Order::Pass && it.store.is_none()) {
+        let may_obey = |it: &&ColdMail| order == Order::Verify || it.settings().store.is_some();
+        let Some(mail) = host.cold().mail().filter(may_obey) else {
             return Err(ApiError::ArchiveRefused(NO_STORE.into()));
-        }
+        };
         host.node().await_level().await?;
         if host.node().level() < COLD_LEVEL {
             let why = "no mail is cooled before `candor upgrade finish`";
             return Err(ApiError::ArchiveRefused(why.into()));
+        }
+        // By one node, so that the store gets one new mark.
+        if order == Order::Verify {
+            (mail.adopt_store().await).map_err(|why| ApiError::Archive(why.to_string()))?;
         }
         let is_growing = || self.coordinator.seen_orders().borrow().growing_to.is_some();
         let (was_growing, databases) = (is_growing(), Vec::from_iter(self.all_databases().await?));

@@ -2,6 +2,7 @@
 
 mod anchors;
 mod creating;
+mod guests;
 mod leftovers;
 mod listing;
 mod open_folder;

@@ -300,7 +300,7 @@ impl History {
         Ok(damaged)
     }
 
-    pub(crate) async fn label(&self) -> Result<Option<Label>> {
+    pub async fn label(&self) -> Result<Option<Label>> {
         Ok(self.stored_label().await?.map(|it| it.label))
     }
 

@@ -7,7 +7,7 @@ use futures_util::future::{join_all, try_join_all};
 use crate::holder::Holder;
 use crate::task::{Input, Outcome, Step, Task, Verdict};
 use crate::walk::Record;
-use crate::{ColdMail, Databases, Fault, Halt, object};
+use crate::{ColdMail, Databases, Fault, Halt, Role, object};
 
 /// Reads a cold message's object from all holders, and mends it. That needs no database.
 pub(crate) async fn check<D: Databases>(
@@ -35,14 +35,19 @@ pub(crate) async fn drive<D: Databases>(
                 Input::Objects(join_all(reads).await)
             }
             Step::Put(object, places, sealed) => {
+                holders
+                    .known_problem()
+                    .map_or(Ok(()), |it| Err(Halt::Holder(it)))?;
                 let writes = places
                     .iter()
                     .map(|&it| put(&holders.all[it], &object, sealed.clone()));
                 try_join_all(writes).await.map(|_| Input::Done)?
             }
-            Step::ConfirmHolders => (holders.confirm().await)
-                .map(|()| Input::Done)
-                .map_err(Halt::Holder)?,
+            Step::ConfirmHolders => match record {
+                Some(it) => it.walk.confirm_holders().await,
+                None => holders.confirm().await.map_err(Halt::Holder),
+            }
+            .map(|()| Input::Done)?,
             Step::Change(step) => {
                 let Record {
                     walk,
@@ -76,6 +81,14 @@ pub(crate) async fn drive<D: Databases>(
         (step, task) = work
             .await
             .map_err(|error| Halt::Holder(error.to_string()))?;
+        let lacking = std::mem::take(&mut task.lacking);
+        if let Some(Record { walk, .. }) = record
+            && lacking
+                .iter()
+                .any(|&it| holders.all[it].role == Role::Archive)
+        {
+            walk.duty.note_lack(cold, walk.databases).await?;
+        }
     }
 }
 

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::Semaphore;
 
-use crate::{Fault, HolderReport, Role, Settings, VARIABLE_PREFIX, object};
+use crate::{Fault, Halt, HolderReport, Role, Settings, VARIABLE_PREFIX, object};
 
 const THREADS: usize = 2;
 const MAX_BLOCKING_THREADS: usize = 64;
@@ -29,6 +29,10 @@ pub(crate) struct Holder {
     pub url: String,
     /// Opened at the first request.
     client: OnceLock<Result<(Bucket, Handle), String>>,
+    /// Of the archive: the client of its history, which knows its folder.
+    guard: Option<Bucket>,
+    /// Of the cold store: a hash of the mark that was seen last.
+    pub seen_mark: Mutex<Option<String>>,
     turns: Arc<Semaphore>,
     slow_at: Mutex<Option<Instant>>,
     /// What the last look at it found.
@@ -38,11 +42,13 @@ pub(crate) struct Holder {
 }
 
 impl Holder {
-    pub fn new(role: Role, url: String) -> Self {
+    pub fn new(role: Role, url: String, guard: Option<Bucket>) -> Self {
         Self {
             role,
             url,
             client: OnceLock::new(),
+            guard,
+            seen_mark: Mutex::default(),
             turns: Arc::new(Semaphore::new(MAX_REQUESTS)),
             slow_at: Mutex::default(),
             problem: Mutex::default(),
@@ -53,6 +59,23 @@ impl Holder {
 
     pub fn name(&self) -> String {
         format!("the {} at {}", self.role, self.url)
+    }
+
+    pub fn halt(&self, fault: &Fault) -> Halt {
+        Halt::Holder(format!("{} fails: {fault}", self.name()))
+    }
+
+    pub fn id(&self) -> String {
+        hex::encode(&blake3::hash(self.url.as_bytes()).as_bytes()[..16])
+    }
+
+    /// The name of the object by which a cold store is known.
+    pub fn mark(&self) -> String {
+        format!("cold-store-{}", self.id())
+    }
+
+    pub fn is_folder(&self) -> bool {
+        Bucket::folder_of(&self.url).is_some()
     }
 
     fn open(&self) -> Result<(Bucket, Handle), String> {
@@ -120,11 +143,33 @@ impl Holder {
             Ok(_) => "its answer is wrong".to_owned(),
             Err(fault) => fault.to_string(),
         };
-        Err(format!("it needs GetObject with a range, which failed: {why}"))
+        Err(format!(
+            "it needs GetObject with a range, which failed: {why}"
+        ))
     }
 
+    /// It fails unless the very folder that would get the object has the archive's history, or the store's mark.
     pub async fn write(&self, name: String, bytes: Bytes) -> Result<(), Fault> {
-        (self.request(async move |it| it.write(&name, bytes).await)).await
+        let guarded = |it: Bucket| match &self.guard {
+            Some(history) => it.guarded_like(history),
+            None => it.beside(self.mark()),
+        };
+        let write = async move |it: Bucket| it.write(&name, bytes).await;
+        self.request(|it| write(guarded(it))).await
+    }
+
+    /// Returns its name. It goes to whatever is at the URL.
+    pub async fn write_probe(&self) -> Result<String, Fault> {
+        self.request(async move |it| it.leave_probe().await).await
+    }
+
+    pub async fn write_mark_beside(&self, probe: String, contents: Bytes) -> Result<(), Fault> {
+        let mark = self.mark();
+        (self.request(async move |it| it.beside(probe).write(&mark, contents).await)).await
+    }
+
+    pub async fn remove_probe(&self, probe: String) -> Result<(), Fault> {
+        (self.request(async move |it| it.take_probe(&probe).await)).await
     }
 
     /// Those directly below it.
@@ -173,6 +218,7 @@ impl Holder {
     }
 
     pub fn report(&self, settings: &Settings) -> HolderReport {
+        let problem = self.problem.lock().clone();
         HolderReport {
             role: self.role,
             url: self.url.clone(),
@@ -181,7 +227,8 @@ impl Holder {
                 Role::Archive => settings.archive_site.clone(),
                 Role::Former => None,
             },
-            problem: self.problem.lock().clone(),
+            mark: self.seen_mark.lock().clone().filter(|_| problem.is_none()),
+            problem,
             bad_objects: self.bad_objects.load(Ordering::Relaxed),
         }
     }

@@ -5,19 +5,24 @@
 //! |---|---|
 //! | `object` | What an object is called, and what it holds |
 //! | `reading`, `task` | The decisions, as state machines with no socket or clock |
-//! | `holder`, `holders` | Requests to the stores, and whether they are the right ones |
+//! | `holder`, `holders`, `marking` | Requests to the stores, and whether they are the right ones |
 //! | `reader` | Drives `reading` for sessions |
 //! | `driver` | Drives one `task` |
-//! | `keeper`, `walk`, `mending` | Find the messages that need one |
+//! | `keeper`, `duty`, `standing`, `walk`, `mending` | Find the messages that need one |
 //! | `note` | What a walk leaves for the next active |
+//! | `fill`, `coverage` | Whether the archive alone could restore cold mail |
 //! | `report`, `usage` | What the operator is told |
 //!
 //! Nothing here deletes an object.
 
+mod coverage;
 mod driver;
+mod duty;
+mod fill;
 mod holder;
 mod holders;
 mod keeper;
+mod marking;
 mod mending;
 mod note;
 mod object;
@@ -26,18 +31,21 @@ mod reading;
 mod report;
 #[cfg(test)]
 mod simulation;
+mod standing;
 mod task;
 mod usage;
 mod walk;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use candor_archive::History;
 use tokio::runtime::Handle;
 
+pub use coverage::Coverage;
 pub use keeper::{Databases, Order};
-pub use note::is_archive_unfilled;
+pub use marking::Fleet;
 pub use object::FOLDER;
 pub use report::{Census, DatabaseReport, Findings, HolderReport, LostMessage, NodeReport, Role};
 pub use usage::HolderUsage;
@@ -90,6 +98,7 @@ struct Shared {
     holders: holders::Holders,
     reader: reader::Reader,
     keeper: keeper::Keeper,
+    has_heard_of_cold_mail: AtomicBool,
 }
 
 impl ColdMail {
@@ -101,7 +110,18 @@ impl ColdMail {
             settings,
             reader: reader::Reader::new(),
             keeper: keeper::Keeper::new(),
+            has_heard_of_cold_mail: AtomicBool::new(false),
         }))
+    }
+
+    /// Call it once. Until then no store is marked.
+    pub fn join(&self, fleet: impl Fleet) {
+        _ = self.0.holders.fleet.set(Box::new(fleet));
+    }
+
+    /// Some database has had cold mail.
+    pub fn note_cold_mail(&self) {
+        self.0.has_heard_of_cold_mail.store(true, Ordering::Relaxed);
     }
 
     pub fn settings(&self) -> &Settings {
@@ -115,7 +135,9 @@ impl ColdMail {
 
     /// Whether a session should expect cold mail. An operator may have taken the settings away.
     pub fn is_in_use(&self) -> bool {
-        self.is_configured() || self.0.reader.reads() > 0
+        self.is_configured()
+            || self.0.reader.reads() > 0
+            || self.0.has_heard_of_cold_mail.load(Ordering::Relaxed)
     }
 }
 

@@ -6,7 +6,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::reader::Suspect;
 use crate::task::Verdict;
-use crate::{ColdMail, Databases, driver};
+use crate::{ColdMail, Databases, Halt, driver};
 
 const HOLDER_LOOK_INTERVAL: Duration = Duration::from_secs(10);
 const HOLDER_RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -54,8 +54,15 @@ impl ColdMail {
         }
     }
 
-    /// After a check of all databases, which knows better. Such a message may have been deleted since.
-    pub fn forget_suspects(&self) {
+    /// On an operator's word that whatever is at the cold store's URL is to be filled.
+    pub async fn adopt_store(&self) -> Result<(), Halt> {
+        self.0.holders.adopt().await.map_err(Halt::Holder)
+    }
+
+    /// After a check of all databases, which knows better. Such a message may have been deleted since,
+    /// and the store may have a new mark.
+    pub async fn forget_suspects(&self) {
         self.0.reader.suspects.lock().clear();
+        _ = self.0.holders.confirm().await;
     }
 }

@@ -109,7 +109,9 @@ impl ColdMail {
                 Ok(Answer::Content(piece.fill(bytes)))
             }
             ColdAnswer::Needs(needs) => self.secure(account, &needs).await.map(|()| Answer::Done),
-            ColdAnswer::Bodies { .. } | ColdAnswer::Movable { .. } => Ok(Answer::Cold(cold)),
+            ColdAnswer::Bodies { .. } | ColdAnswer::Movable { .. } | ColdAnswer::HasCooled(_) => {
+                Ok(Answer::Cold(cold))
+            }
         }
     }
 

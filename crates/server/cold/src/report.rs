@@ -37,6 +37,8 @@ pub struct HolderReport {
     pub role: Role,
     pub url: String,
     pub site: Option<String>,
+    /// Of a cold store that the node can use: it differs between two folders at one URL.
+    pub mark: Option<String>,
     /// Why nothing is cooled into it, or mended in it.
     pub problem: Option<String>,
     /// How often it has failed to return an object's bytes, since the node started.
@@ -110,10 +112,12 @@ impl LostMessage {
 pub struct DatabaseReport {
     /// Of the last walk that came to its end.
     pub census: Option<Census>,
+    /// That walk has met all the mail that the database has now.
+    pub is_counted: bool,
     /// When the last full check of the present holders began, and what it found.
     pub checked_unix_seconds: Option<u64>,
-    /// A check of the present archive has come to its end, or there is no cold mail.
-    pub is_archive_filled: bool,
+    /// That check has mended objects, and will be repeated before a former holder may go.
+    pub is_settling: bool,
     pub findings: Findings,
     pub lost: Vec<LostMessage>,
     /// How many accounts the walk that is under way has been through.

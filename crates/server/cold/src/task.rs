@@ -77,6 +77,8 @@ pub(crate) struct Task {
     state: State,
     pages: Option<Bytes>,
     bad: Vec<Place>,
+    /// Those of them that have answered, for a message whose pages are freed.
+    pub lacking: Vec<Place>,
     unreachable: Option<(Place, Fault)>,
 }
 
@@ -103,6 +105,7 @@ impl Task {
             state,
             pages: None,
             bad: Vec::new(),
+            lacking: Vec::new(),
             unreachable: None,
         };
         (task, step)
@@ -185,6 +188,8 @@ impl Task {
                     self.bad.extend((place < self.holders).then_some(place));
                     if matches!(fault, Fault::Unreachable(_)) {
                         self.unreachable = Some((place, fault));
+                    } else if self.pages.is_none() && place < self.holders {
+                        self.lacking.push(place);
                     }
                 }
             }

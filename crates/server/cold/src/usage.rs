@@ -47,7 +47,7 @@ impl ColdMail {
         self.0.holders.confirm().await.map_err(Halt::Holder)?;
         let mut usages = Vec::new();
         for holder in &self.0.holders.all[..self.0.holders.written] {
-            let failed = |fault| Halt::Holder(format!("{} fails: {fault}", holder.name()));
+            let failed = |fault| holder.halt(&fault);
             let count = count_holder(holder).await.map_err(failed)?;
             usages.push(HolderUsage {
                 role: holder.role,

@@ -1,10 +1,9 @@
 //! One walk through a database's accounts, which gives each message that needs it a task.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use candor_disk::DatabaseId;
 use candor_mail::{Address, Answer, Body, ColdAnswer, ColdObject, ColdQuery};
 use candor_mail::{Operation, Query, Refusal, Reply, Temperature};
 use candor_store::Epoch;
@@ -14,6 +13,8 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::driver::drive;
+use crate::duty::Duty;
+use crate::holders::Identity;
 use crate::report::MAX_NAMED_LOSSES;
 use crate::task::{HOLDERS, Outcome, Verdict};
 use crate::{Census, ColdMail, Databases, Findings, LostMessage, object};
@@ -52,6 +53,17 @@ pub(crate) struct Plan {
     pub slowdown: u32,
 }
 
+impl Plan {
+    pub fn counting(is_ordered: bool) -> Self {
+        Self {
+            uses_holders: false,
+            is_check: false,
+            is_ordered,
+            slowdown: 1,
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Tally {
     pub census: Census,
@@ -63,15 +75,17 @@ pub(crate) struct Tally {
     pub halt: Option<Halt>,
     /// Some mail was not listed, or not checked.
     pub has_gaps: bool,
+    pub has_unlisted: bool,
     holder_failures: u64,
 }
 
 pub(crate) struct Walk<'a, D> {
     pub cold: &'a ColdMail,
     pub databases: &'a D,
-    pub database: DatabaseId,
+    pub duty: &'a Duty,
     pub plan: Plan,
-    pub accounts_walked: &'a AtomicU64,
+    /// As they were at its start.
+    pub holders: Identity,
     pub tally: Mutex<Tally>,
 }
 
@@ -106,8 +120,24 @@ impl<D: Databases> Walk<'_, D> {
     }
 
     pub async fn ask(&self, account: &Address, operation: Operation) -> Result<Reply, Halt> {
-        let reply = self.databases.ask(self.database, account, operation).await;
+        let reply = self
+            .databases
+            .ask(self.duty.database, account, operation)
+            .await;
         reply.map_err(|why| refused(account, why))
+    }
+
+    /// What the walk has read counts only if it came from the holders that are there now.
+    pub async fn confirm_holders(&self) -> Result<(), Halt> {
+        self.cold.0.holders.confirm().await.map_err(Halt::Holder)?;
+        self.require_same_holders()
+    }
+
+    fn require_same_holders(&self) -> Result<(), Halt> {
+        match !self.plan.uses_holders || self.cold.0.holders.identity() == self.holders {
+            true => Ok(()),
+            false => Err(Halt::Holder("a holder was replaced meanwhile".into())),
+        }
     }
 
     async fn account(&self, account: Address) -> Result<(), Halt> {
@@ -118,12 +148,13 @@ impl<D: Databases> Walk<'_, D> {
                 Err(Halt::Refused(_, Refusal::NoSuchAccount | Refusal::Moved { .. })) => None,
                 Err(halt @ Halt::Refused(..)) => {
                     self.leave_undone(halt, true);
+                    self.tally.lock().has_unlisted = true;
                     None
                 }
                 next => next?,
             };
         }
-        self.accounts_walked.fetch_add(1, Ordering::Relaxed);
+        self.duty.accounts_walked.fetch_add(1, Ordering::Relaxed);
         Ok(())
     }
 
@@ -169,9 +200,10 @@ impl<D: Databases> Walk<'_, D> {
         account: &Address,
         from: Bytes,
     ) -> Result<(Epoch, Vec<Body>, Option<Bytes>, u64), Halt> {
-        if !self.databases.own().contains(&self.database) {
+        if !self.databases.own().contains(&self.duty.database) {
             return Err(Halt::NotActive);
         }
+        self.require_same_holders()?;
         let now = *self.databases.unix_seconds().ok_or(Halt::NoTime)?.start();
         let saved_by_unix_seconds = match self.cold.0.settings.after.as_secs() {
             0 => u64::MAX,

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use candor_cold::{ColdMail, Databases, Findings, Halt, NodeReport, Order, Settings};
 use candor_disk::DatabaseId;
-use candor_mail::{Address, Answer, Operation, Refusal, Reply, Request};
+use candor_mail::{Address, Answer, Operation, Refusal, Reply, Request, SlotRange};
 
 use crate::archive::Archiving;
 use crate::copies::Copies;
@@ -28,8 +28,9 @@ impl Cold {
     pub fn start(&self, settings: Settings) {
         let archive = (self.archiving.archive()).map(|it| (it.0.clone(), it.1.clone()));
         let cluster = self.node.layout().cluster_id;
+        let has_archive = archive.is_some();
         let mail = (self.mail).get_or_init(|| ColdMail::new(cluster, settings, archive));
-        if mail.is_configured() {
+        if mail.is_configured() || has_archive {
             tokio::spawn(mail.clone().keep(self.clone()));
         }
     }
@@ -37,6 +38,11 @@ impl Cold {
     /// `None` unless there may be cold mail.
     pub fn mail(&self) -> Option<&ColdMail> {
         self.mail.get().filter(|it| it.is_in_use())
+    }
+
+    /// Whether or not there is cold mail. `None` until [`Self::start`].
+    pub fn started(&self) -> Option<&ColdMail> {
+        self.mail.get()
     }
 
     /// Every answer of a database passes through this, also of one that is read offline.
@@ -54,14 +60,13 @@ impl Cold {
         Some(self.mail()?.report(self))
     }
 
-    /// `None` if this node has no settings for cold mail.
+    /// `None` if this node knows of no cold mail.
     pub async fn carry_out(
         &self,
         database: DatabaseId,
         order: Order,
     ) -> Option<Result<Findings, Halt>> {
-        let mail = self.mail().filter(|it| it.is_configured())?;
-        Some(mail.carry_out(self, database, order).await)
+        Some(self.mail()?.carry_out(self, database, order).await)
     }
 }
 
@@ -70,6 +75,11 @@ impl Databases for Cold {
         let is_serving = |it: &candor_mail::Database| it.replica().serving().is_some();
         let own = (self.copies.iter()).filter(|(_, copy)| copy.inspect(is_serving) == Ok(true));
         own.map(|(&id, _)| id).collect()
+    }
+
+    fn first_slots(&self, database: DatabaseId) -> Option<SlotRange> {
+        let (first, last) = self.node.layout().first_slots(database)?.into_inner();
+        Some(SlotRange { first, last })
     }
 
     fn level(&self) -> u64 {

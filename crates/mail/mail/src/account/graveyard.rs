@@ -18,6 +18,7 @@
 //! 33             see `returned_pages`
 //! 40 and 41      see `timeline`
 //! 50             see `withdrawal::index`
+//! 70             see `message::cooling`
 //! ```
 
 use candor_store::{Epoch, Interrupt, PageId, ReadPages, WritePages};

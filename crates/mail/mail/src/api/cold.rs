@@ -140,6 +140,8 @@ pub enum ColdQuery {
         uid: Uid,
         range: Range<u64>,
     },
+    /// `HasCooled`: whether the database has ever freed a message's pages. It is about no account.
+    HasCooled,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -159,6 +161,7 @@ pub enum ColdAnswer {
     Needs(ObjectRange),
     /// Nor does this. It stands for [`super::Answer::Content`].
     Piece(ColdPiece),
+    HasCooled(bool),
 }
 
 /// It is answered with `Done`. It is refused with `NoSuchMessage` unless the database is still in

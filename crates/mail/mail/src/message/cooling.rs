@@ -6,9 +6,12 @@ use candor_store::{Epoch, ReadPages, WritePages};
 use candor_tree::value::{CHUNK_BYTES, Value};
 use candor_tree::{KeyRange, Progress, Tree};
 
+use crate::account::graveyard;
 use crate::account::mailbox::Mailbox;
+use crate::job::stop::unless_damaged;
 use crate::job::{Result, Stop};
 use crate::message::{stored, uploads};
+use crate::request::receipts;
 use crate::schema::keys::{self, Part};
 use crate::schema::{Cooling, Entry, StoredId, StoredMessage, level, records};
 use crate::{Address, Answer, Body, BodyId, ColdAnswer, ColdChange, ColdQuery, ColdStep};
@@ -18,6 +21,9 @@ use crate::{ObjectName, Refusal, Temperature, tails};
 const MAX_SCANNED_KEYS: usize = 512;
 /// Each may take a page that is not in memory.
 const MAX_LISTED_BODIES: usize = 48;
+/// It says that pages have been freed. Both trees have it, since either may be made anew if a page is lost.
+const HAS_COOLED: &[u8] = &[70];
+const SHARED_TREES: [Tree; 2] = [receipts::TREE, graveyard::TREE];
 
 /// It does not wait for a long change, each of whose steps leaves every stored message whole.
 pub(crate) fn query(
@@ -25,14 +31,17 @@ pub(crate) fn query(
     address: &Address,
     query: &ColdQuery,
 ) -> Result<Answer> {
-    let mailbox = Mailbox::find(pages, address)?.ok_or(Refusal::NoSuchAccount)?;
+    let find = |pages: &mut dyn ReadPages| -> Result<Mailbox> {
+        Ok(Mailbox::find(pages, address)?.ok_or(Refusal::NoSuchAccount)?)
+    };
     let answer = match *query {
+        ColdQuery::HasCooled => ColdAnswer::HasCooled(has_cooled(pages)?),
         ColdQuery::Bodies {
             ref from,
             saved_by_unix_seconds,
-        } => mailbox.bodies(pages, from, saved_by_unix_seconds)?,
+        } => find(pages)?.bodies(pages, from, saved_by_unix_seconds)?,
         ColdQuery::Movable { id, object, offset } => {
-            let (tree, id, record) = mailbox.body_in_pages(pages, id, object)?;
+            let (tree, id, record) = find(pages)?.body_in_pages(pages, id, object)?;
             let (start, end) = (
                 hot_start(&record).packed,
                 packed_bytes(pages, tree, id, &record)?,
@@ -53,6 +62,7 @@ pub(crate) fn query(
             uid,
             ref range,
         } => {
+            find(pages)?;
             let mailbox = Mailbox::open_beside(pages, address, None)?;
             let entry = mailbox.entry_for_content(pages, folder, uid)?;
             match stored::cold_range(pages, mailbox.tree()?, &entry, range.clone())? {
@@ -62,6 +72,16 @@ pub(crate) fn query(
         }
     };
     Ok(Answer::Cold(Box::new(answer)))
+}
+
+fn has_cooled(pages: &mut dyn ReadPages) -> Result<bool> {
+    for tree in SHARED_TREES {
+        let found = tree.get(pages, HAS_COOLED).map(|it| it.is_some());
+        if unless_damaged(found.map_err(Stop::from))? == Some(true) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// It changes no entry, so no MODSEQ or EMAILID.
@@ -99,6 +119,11 @@ pub(crate) fn apply(
         ColdStep::FreePages(uploaded) => {
             let cooling = (record.cooling).filter(|it| it.uploaded_unix_seconds == uploaded);
             let cooling = cooling.ok_or(Refusal::NoSuchMessage)?;
+            for shared in SHARED_TREES {
+                if shared.get(pages, HAS_COOLED)?.is_none() {
+                    shared.put(pages, HAS_COOLED, &[])?;
+                }
+            }
             free_pages(pages, (address, tree), (id, record), cooling)
         }
     }

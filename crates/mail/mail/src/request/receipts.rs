@@ -15,6 +15,7 @@
 //! 40                                the timeline's record: see `account::timeline`
 //! 50, address                       (empty) its long change is unfinished: see `long_change::unfinished`
 //! 60                                (empty) a deleted account's pages are not blank yet: see `database::eraser`
+//! 70                                (empty) mail has been cooled: see `message::cooling`
 //! ```
 
 use candor_replica::NodeId;

@@ -84,6 +84,9 @@ enum Question {
     ColdReport,
     ColdOrder(DatabaseId, candor_cold::Order),
     ForgetColdSuspects,
+    /// With the cold store's URL, and the probe's name.
+    FindColdProbe(String, String),
+    NoteColdMail,
 }
 
 impl Events {
@@ -111,6 +114,7 @@ impl Events {
             .host
             .peers()
             .serve_admin_questions(Box::new(move |it| Box::pin(answerer.clone().answer(it))));
+        events.serve_cold_mail();
         tokio::spawn(events.clone().keep_erasing(data_folder.into()));
         tokio::spawn(events.clone().keep_gathering_tokens());
         tokio::spawn(events.clone().keep_saving_logins(service.clone()));
@@ -176,7 +180,14 @@ impl Events {
                 serde_json::to_vec(&self.host.cold().carry_out(database, order).await?)
             }
             Question::ForgetColdSuspects => {
-                self.host.cold().mail()?.forget_suspects();
+                self.host.cold().mail()?.forget_suspects().await;
+                serde_json::to_vec(&())
+            }
+            Question::FindColdProbe(url, name) => {
+                serde_json::to_vec(&self.host.cold().mail()?.finds_probe(&url, &name).await?)
+            }
+            Question::NoteColdMail => {
+                self.host.cold().started()?.note_cold_mail();
                 serde_json::to_vec(&())
             }
             Question::Extent => serde_json::to_vec(&self.own_extent()),

@@ -11,6 +11,9 @@ use crate::cold::ColdStatus;
 use crate::status::ClusterStatus;
 use crate::words::{count, name_nodes};
 
+const DIFFERENT_STORES: &str = "The nodes do NOT ALL HAVE THE SAME COLD STORE, so no check of it counts. \
+    Give them all one `url` under [cold], and one folder there.";
+
 pub(super) fn add_problems(status: &ClusterStatus, problems: &mut Vec<Problem>) {
     let Some(cold) = &status.cold else {
         return;
@@ -69,8 +72,13 @@ pub(super) fn add_problems(status: &ClusterStatus, problems: &mut Vec<Problem>) 
             "Cold mail has NO COLD STORE, so one store's fault can lose it: see [cold].".to_owned(),
         );
     }
+    if cold.stores_differ {
+        warnings.push(DIFFERENT_STORES.to_owned());
+    }
+    let is_usable = own().count() > 0 && own().all(|it| it.problem.is_none());
+    let is_filled = unchecked == 0 && cold.databases_settling == 0 && cold.lost_messages == 0;
     for former in cold.holders.iter().filter(|it| it.role == Role::Former) {
-        match own().count() > 0 && unchecked == 0 && cold.lost_messages == 0 {
+        match is_usable && is_filled {
             true => problems.push(problem(
                 Note,
                 format!(

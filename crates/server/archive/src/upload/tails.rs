@@ -28,7 +28,9 @@ impl<C: LiveCopy> Archiver<C> {
                     Err(error) => {
                         has_failed = true;
                         let database = self.database;
-                        tracing::warn!("database {database}: the log in doubt is not archived: {error}");
+                        tracing::warn!(
+                            "database {database}: the log in doubt is not archived: {error}"
+                        );
                     }
                 }
             }

@@ -8,6 +8,7 @@ mod backend;
 mod begun_orders;
 mod built_in;
 mod client;
+mod cold_stores;
 mod domains;
 mod error;
 mod etcd;
