@@ -160,7 +160,7 @@ class Meetings(ColdCase):
         self.assertIn("DEPENDS ON", restored.command("status").stdout)
         restored.stop()
         urls = {it: f"file://{self.folder}/new-{it}" for it in ("archive", "cold")}
-        restored.options |= {**urls, "archive_key": self.key}
+        restored.options |= {**urls, "archive_key": self.key, "cold_settle": 1}
         restored.start()
         wait_until(lambda: "no longer needs" in restored.command("status").stdout, "its own holders to be filled")
         shutil.rmtree(self.archive.path)

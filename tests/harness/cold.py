@@ -1,6 +1,9 @@
 """The base class of the tests of cold mail."""
 
+import json
+import re
 import shutil
+import signal
 from pathlib import Path
 from typing import Any
 
@@ -22,6 +25,23 @@ def empty(holder: Folder) -> None:
         path.unlink()
 
 
+def config_of(node: Any) -> Path:
+    return next(Path(it) for it in node.entry["command"] if str(it).endswith(".toml"))
+
+
+def set_cold(node: Any, **settings: Any) -> None:
+    """For the node's next start."""
+    before, table, after = re.split(r"(?ms)^\[cold\]\n(.*?)(?=^\[|\Z)", config_of(node).read_text())
+    kept = [it for it in table.splitlines() if it.partition(" =")[0] not in settings]
+    lines = [f"{key} = {json.dumps(it)}" for key, it in settings.items()] + kept
+    config_of(node).write_text(before + "[cold]\n" + "\n".join(lines) + "\n" + after)
+
+
+def stop(node: Any) -> None:
+    node.signal(signal.SIGTERM)
+    node.await_death()
+
+
 class ColdCase(ArchiveCase):
     """Large mail is due at once, unless a test says otherwise."""
 
@@ -33,6 +53,20 @@ class ColdCase(ArchiveCase):
 
     def start(self, **options: Any) -> Any:
         return super().start(**{"cold": self.store.url, "cold_after": 0, "cold_settle": 0, **options})
+
+    def restart(self, nodes: list[Any], **settings: Any) -> None:
+        """One by one, with those settings under [cold]."""
+        for node in nodes:
+            if settings:
+                set_cold(node, **settings)
+            stop(node)
+            node.start()
+            self.cluster.wait_healthy()
+
+    def begin_anew(self) -> None:
+        self.archive.cut_off()
+        self.archive.path.mkdir()
+        self.succeed("archive begin", "--anew")
 
     def cold_status(self, cluster: Any = None) -> Any:
         return (cluster or self.cluster).living().status()["cold"]

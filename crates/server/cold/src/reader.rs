@@ -117,12 +117,12 @@ impl ColdMail {
 
     async fn read(&self, account: &Address, needs: &ObjectRange) -> Result<Bytes, Refusal> {
         let (ObjectRange { object, range }, reader) = (needs, &self.0.reader);
-        let blocks = object::blocks_of(range);
+        let (blocks, began) = (object::blocks_of(range), Instant::now());
         let found = match reader.secured(object.name, blocks.clone()) {
             Some(found) => found,
             None => {
                 let _turn = reader.turn(account).await?;
-                self.fetch(account, *object, blocks.clone()).await?
+                self.fetch(account, *object, blocks.clone(), began).await?
             }
         };
         let first = blocks.start * BLOCK_BYTES;
@@ -132,11 +132,16 @@ impl ColdMail {
 
     /// It always asks the holders: a block in the cache may be gone by the time that it is read.
     async fn secure(&self, account: &Address, needs: &ObjectRange) -> Result<(), Refusal> {
-        let (object, reader) = (needs.object, &self.0.reader);
+        let (object, reader, asked) = (needs.object, &self.0.reader, Instant::now());
         let (blocks, _turn) = (object::blocks_of(&needs.range), reader.turn(account).await?);
         let fetch_part = |first: u64| async move {
             let part = first..blocks.end.min(first + PART_BLOCKS);
-            for (number, block) in (first..).zip(self.fetch(account, object, part).await?) {
+            let began = if first == blocks.start {
+                asked
+            } else {
+                Instant::now()
+            };
+            for (number, block) in (first..).zip(self.fetch(account, object, part, began).await?) {
                 (reader.secured).insert((object.name, number), (Instant::now(), block));
             }
             Ok(())
@@ -149,13 +154,15 @@ impl ColdMail {
         .await
     }
 
+    /// Its time counts from `began`, so that the wait for a turn does not add to it.
     async fn fetch(
         &self,
         account: &Address,
         object: ColdObject,
         blocks: Range<u64>,
+        began: Instant,
     ) -> Result<Vec<Bytes>, Refusal> {
-        let (holders, reader, began) = (&self.0.holders, &self.0.reader, Instant::now());
+        let (holders, reader) = (&self.0.holders, &self.0.reader);
         reader.reads.fetch_add(1, Ordering::Relaxed);
         let mut reading = Reading::new(object, blocks.clone(), holders.order());
         let (mut requests, blocks) = (FuturesUnordered::new(), &blocks);

@@ -5,12 +5,15 @@ use std::sync::{Arc, OnceLock};
 
 use candor_cold::{ColdMail, Databases, Findings, Halt, NodeReport, Order, Settings};
 use candor_disk::DatabaseId;
-use candor_mail::{Address, Answer, Operation, Refusal, Reply, Request, SlotRange};
+use candor_mail::{Address, Answer, Operation, Query, Refusal, Reply, Request, SlotRange};
 
 use crate::archive::Archiving;
 use crate::copies::Copies;
 use crate::node_state::NodeState;
 use crate::router::{AlwaysWaiting, Calls};
+
+const UNREACHABLE: &str = "a holder of cold mail does not answer, so it is not known what is lost. \
+    See `candor cold status`, and run this again";
 
 /// Cools the mail of the databases that are active here, and fetches cold mail for this node's callers.
 #[derive(Clone)]
@@ -53,6 +56,21 @@ impl Cold {
                 mail.complete(account, answer).await
             }
             other => Ok(other),
+        }
+    }
+
+    /// In a quarantined account, a salvage takes "try again" to mean that a page is lost.
+    pub(crate) async fn complete_for(
+        &self,
+        request: &Request,
+        answer: Answer,
+    ) -> Result<Answer, Refusal> {
+        let is_salvage = matches!(request.operation, Operation::Query(Query::Salvage(_)));
+        match self.complete(&request.account, answer).await {
+            Err(Refusal::Unavailable) if is_salvage => {
+                Err(Refusal::Invalid(UNREACHABLE.to_owned()))
+            }
+            completed => completed,
         }
     }
 

@@ -110,15 +110,15 @@ impl Accounts {
         match self.call_owner(&request, &mut caller).await {
             Err(Refusal::Moved { .. }) => {}
             Ok(reply) if matches!(reply.answer, Answer::Cold(_)) => {
-                return Box::pin(self.with_objects(&request.account, reply)).await;
+                return Box::pin(self.with_objects(&request, reply)).await;
             }
             result => return result,
         }
         Box::pin(self.create_one_by_one(new_accounts(&request))).await
     }
 
-    async fn with_objects(&self, account: &Address, reply: Reply) -> Result<Reply, Refusal> {
-        let answer = self.cold.complete(account, reply.answer).await?;
+    async fn with_objects(&self, request: &Request, reply: Reply) -> Result<Reply, Refusal> {
+        let answer = self.cold.complete_for(request, reply.answer).await?;
         Ok(Reply { answer, ..reply })
     }
 

@@ -128,6 +128,20 @@ fn packed_message(random: &mut ChaCha8Rng, bytes: usize) -> (NewMessage, Vec<u8>
 }
 
 #[test]
+fn a_database_remembers_that_it_has_freed_pages_though_either_shared_tree_is_made_anew() {
+    for tree in [1, 2].map(candor_tree::Tree::fixed) {
+        let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+        let has_cooled = |lone: &mut Lone| lone.ask_cold(ANN, ColdQuery::HasCooled);
+        let mut random = ChaCha8Rng::seed_from_u64(1);
+        lone.must(ANN, append(packed_message(&mut random, 300_000).0));
+        assert_eq!(has_cooled(&mut lone), Ok(ColdAnswer::HasCooled(false)));
+        lone.cool_all(ANN);
+        (lone.write(|pages| crate::schema::records::delete(pages, tree, &[70]))).unwrap();
+        assert_eq!(has_cooled(&mut lone), Ok(ColdAnswer::HasCooled(true)));
+    }
+}
+
+#[test]
 fn every_range_of_a_cold_message_reads_as_before_and_is_secured_first() {
     let (mut lone, folder) = Lone::with_accounts(CACHE_BYTES);
     let mut random = ChaCha8Rng::seed_from_u64(1);
