@@ -4,9 +4,11 @@ import time
 from pathlib import Path
 from typing import Any
 
+from harness import mail
 from harness.archive import S3, Folder
 from harness.cluster import address
 from harness.cold import NEVER_SECONDS, ColdCase, objects_of, set_cold, stop
+from harness.disk import PAGE_BYTES, Pages, holding, spoil_pages
 from harness.system import in_parallel, wait_until
 
 ANN = address(0)
@@ -119,9 +121,20 @@ class Mounts(ColdMailCase):
         self.assertEqual(len(objects_of(self.store)), 2)
 
     def test_a_salvage_does_not_call_unreachable_mail_lost(self) -> None:
-        self.start_with_cold_mail()
+        self.start_with_cold_mail(faulty_disks=True)
         for holder in self.both:
             holder.cut_off()
+        hot = mail.message("hot", 45_000)
+        self.cluster.living().lmtp().deliver(ANN, hot)
+        self.cluster.checkpoint()
+        pages = sorted(holding(Pages(self.cluster.living(), 0).all(), [hot]))
+        for node in self.cluster.nodes:
+            node.set_repair(log_rebuilds=False)
+        spoil_pages(self.cluster.nodes, 0, {pages[len(pages) // 2]: bytes(PAGE_BYTES)})
+        session = self.cluster.living().imap(ANN)
+        session.ok("EXAMINE INBOX")
+        self.assertEqual(session.run("FETCH 3 BODY.PEEK[]").status, "NO")
+        wait_until(lambda: self.cluster.quarantine()["mailboxes"], "the quarantine")
         salvaged = self.cluster.command("user salvage", ANN, self.folder / "maildir", seconds=120)
         self.assertEqual((salvaged.returncode, "LOST" in salvaged.stdout), (1, False), salvaged)
         self.assertIn("it is not known what is lost", salvaged.stderr)
