@@ -50,7 +50,7 @@ impl History {
                 .is_some_and(|it| it.problem.is_some())
             {
                 tracing::info!(
-                    "it is no longer so of the archive that {}",
+                    "this problem of the archive has ended: {}",
                     chore.consequence()
                 );
             }
