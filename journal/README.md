@@ -40,6 +40,7 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | [The archive's layout](archive.md) | An index for each range of pages, shared between sets |
 | [What an archive's answers prove](unreadable-objects.md) | An object is unreadable only while others can be read |
 | [Cold mail](cold-mail.md) | Large bodies become objects with two holders, which the reader's node fetches |
+| [Proving that an archive has the cold mail](proving-an-archive-filled.md) | Proofs are about slots and times, and a flush and a restore read the same ones |
 | [Trying to lose cold mail](testing-cold-mail.md) | A check of the holders counts only for the stores and the accounts that it met |
 | [The map in chunks](map-chunks.md) | Runs, with a digest and a newest position for each chunk |
 | [Several disks](several-disks.md) | One volume for each. A copy that changes disks is a replaced disk |

@@ -749,3 +749,11 @@ Nobody else has checked these. [The search](searching-for-chance-failures.md) ha
 | `test_a_copy_with_mail_that_two_disks_and_etcd_forgot_is_kept_and_replaced`, `test_no_node_number_is_used_again_after_an_unseen_restore` and the clone in `test_clones` hide their restore of etcd | They need one that no node notices, which was left to chance |
 | 25 assertions that a log has a line wait for it, for up to 10 s. Exact counts are still exact | A node waits for its log's thread for only 20 ms a second, and nothing promises more |
 | The relay of `test_far_site` and `test_slow_etcd` is a process of its own | It shared an interpreter with the load, so a link of 60 ms took up to 5.6 s. The delay and the load's settings are the same |
+
+## A former holder of cold mail
+
+Nobody else has checked this.
+
+| change | why |
+|---|---|
+| `test_a_restored_cluster_needs_only_the_archive_and_fills_its_own_holders` gives the restored cluster a settling time of 1 s | The status now lets a former holder go only after a second check, which by default comes a day later. No assertion or limit changed |
