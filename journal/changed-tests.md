@@ -775,8 +775,11 @@ Nobody else has checked these. [The rule](only-failures-lead-to-two-disks.md) no
 
 ## The stand-in's side
 
+## A former holder of cold mail
+
 Nobody else has checked this.
 
 | change | why |
 |---|---|
 | `two_disks_may_forget_failovers_and_moves_too` excuses a wait only if the forgotten epoch had committed no change | It let any two of its twelve databases wait, whatever they had lost. Stricter in kind. The bound of two has gone, since each wait must now be the one that the fault model lists |
+| `test_a_restored_cluster_needs_only_the_archive_and_fills_its_own_holders` gives the restored cluster a settling time of 1 s | The status now lets a former holder go only after a second check, which by default comes a day later. No assertion or limit changed |
