@@ -183,7 +183,7 @@ impl<'w> User<'w> {
             fallback: Some(filing(INBOX.into())),
             redirects: Vec::from_iter((draw(2) == 0).then(envelope)),
             letters: Vec::from_iter((draw(2) == 0).then(letter)),
-            site_sendings: Vec::new(),
+            origin: Default::default(),
         };
         Delivery {
             wishes: vec![wish(), wish()],

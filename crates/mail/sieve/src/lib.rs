@@ -20,7 +20,7 @@ pub use compile::extensions;
 pub use message::{Folder, Message, PersonalNames, header_bytes};
 pub use notify::Notification;
 pub use program::{Included, Needs, Script, ScriptName};
-pub use run::{Filing, MAX_REDIRECTS, Outcome, Tracked};
+pub use run::{Filing, MAX_REDIRECTS, Outcome, Sendings, Tracked};
 pub use spam::SpamScale;
 pub use vacation::Response;
 

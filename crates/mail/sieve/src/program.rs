@@ -23,6 +23,7 @@ pub struct Script {
 pub struct Needs {
     /// To search, or to redirect.
     pub body: bool,
+    pub redirects: bool,
     pub folders: bool,
     pub time: bool,
 }
@@ -31,6 +32,7 @@ impl Needs {
     pub fn with(self, more: Self) -> Self {
         Self {
             body: self.body || more.body,
+            redirects: self.redirects || more.redirects,
             folders: self.folders || more.folders,
             time: self.time || more.time,
         }

@@ -23,6 +23,15 @@ impl Delta {
         outcome.kept_flags += only_add_flags(&mut self.updates, inventory);
     }
 
+    pub fn adds_keywords(&self, inventory: &[Summary]) -> bool {
+        let adds = |update: &Update| {
+            let had = find(inventory, update.uid).map_or(&[][..], |it| &it.flags.keywords);
+            let is_new = |keyword: &String| !had.iter().any(|it| it.eq_ignore_ascii_case(keyword));
+            update.flags.keywords.iter().any(is_new)
+        };
+        self.new.iter().any(|it| !it.flags.keywords.is_empty()) || self.updates.iter().any(adds)
+    }
+
     /// The messages that go, and those of which the database hides a copy as they get `\Deleted`.
     pub fn to_hide(&self, inventory: &[Summary], shown: Uid) -> u64 {
         let is_marked = |it: &&Update| {

@@ -24,7 +24,11 @@ impl MigrationPass<'_> {
             {
                 let inventory = account.inventory(here.folder.id).await?;
                 match self.delta(&listing, &inventory, last.uid_next, ModSeq(0)) {
-                    Ok(mut delta) if plan.keeps_all => delta.only_add(&inventory, &mut outcome),
+                    Ok(mut delta) if plan.keeps_all => {
+                        delta.only_add(&inventory, &mut outcome);
+                        outcome.is_pop3_undecided |=
+                            name == INBOX && delta.adds_keywords(&inventory);
+                    }
                     Err(error) if !self.may_replace => return Err(Error::in_folder(name)(error)),
                     _ => {}
                 }

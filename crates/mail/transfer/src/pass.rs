@@ -4,7 +4,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use candor_mail::{Answer, FolderOrigin, ModSeq, Phase, Step};
+use candor_mail::{Answer, FolderOrigin, INBOX, ModSeq, Phase, Step};
 use candor_mail::{Uid, UidValidity, ValidityMark};
 use candor_protocol::MailService;
 
@@ -28,6 +28,8 @@ pub struct MigrationPass<'p> {
     pub is_vouched_for: bool,
     /// Folders whose UIDVALIDITYs are too high to be kept may get new ones.
     pub renumbers_high_validities: bool,
+    /// The source's POP3 will be asked which messages it offers.
+    pub asks_pop3: bool,
     /// For a source without MODSEQs. Clients may remember some from that server all the same, so this
     /// should be above any that it can have given: the time in milliseconds is.
     pub first_modseq: ModSeq,
@@ -189,6 +191,12 @@ impl MigrationPass<'_> {
         let begun = folder.here.as_ref().ok_or(NOT_BEGUN)?;
         let (id, shown) = (begun.folder.id, begun.transfer.ok_or(NOT_BEGUN)?.uid_next);
         let name = &here.folder.name;
+        if name == INBOX && last.is_cut_over && !self.asks_pop3 && delta.adds_keywords(&inventory) {
+            (steps
+                .account
+                .unsettle_withheld(begun.folder.uid_validity, listing.uid_next))
+            .await?;
+        }
         let mut closed = ClosedFolder { steps, id, name };
         outcome.hidden += delta.to_hide(&inventory, shown);
         outcome.expunged += delta.expunged.len() as u64;

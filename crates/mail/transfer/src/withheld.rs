@@ -3,7 +3,7 @@
 //! With `pop3_deleted_flag`, Dovecot answers DELE by setting a keyword, and hides such messages from POP3
 //! alone. Neither IMAP nor a Maildir tells which keyword that is, or whether there is one.
 
-use candor_mail::INBOX;
+use candor_mail::{INBOX, Uid, UidValidity};
 use candor_protocol::MailService;
 use candor_protocol::pop3::uidls::{UNDECIDED, WITHHELD};
 
@@ -27,6 +27,17 @@ pub struct Withholding {
 }
 
 impl<S: MailService> Account<S> {
+    /// Before a pass brings keywords that the cut-over has not settled. POP3 then waits for [`Self::withhold`].
+    pub(crate) async fn unsettle_withheld(
+        &self,
+        validity: UidValidity,
+        uid_next: Uid,
+    ) -> Result<()> {
+        let mut kept = self.kept_uidls(validity).await?;
+        kept.insert(UNDECIDED, uid_next.0.to_string().into());
+        self.store_uidls(validity, &kept).await
+    }
+
     /// The operator's word replaces all that was known. Without it, what the cut-over has settled stays as it is.
     pub async fn withhold(&self, withheld: &Withheld) -> Result<Withholding> {
         let is_order = matches!(withheld, Withheld::Nothing | Withheld::WithKeyword(_));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
-use candor_login::SessionsOf;
+use candor_login::{Session, SessionsOf};
 use candor_mail::{AccessEdit, Address, Change, INCIDENTS_LEVEL};
 use candor_replica::NodeId;
 use jiff::Timestamp;
@@ -71,6 +71,11 @@ impl Admin {
     }
 }
 
+/// A master user is one of the operator's staff.
+fn may_see(holder: &Holder, session: &Session) -> bool {
+    holder.domain.is_none() || session.master.is_none()
+}
+
 pub(crate) async fn list(
     State(admin): Shared,
     Extension(holder): Extension<Holder>,
@@ -80,7 +85,8 @@ pub(crate) async fn list(
     let (answers, unanswered) = admin.events.sessions(of).await;
     let mut sessions = Vec::new();
     for (node, found) in answers {
-        sessions.extend(found.into_iter().map(|it| OpenSession {
+        let found = found.into_iter().filter(|it| may_see(&holder, it));
+        sessions.extend(found.map(|it| OpenSession {
             node,
             protocol: it.protocol,
             client: it.client.to_string(),
@@ -90,8 +96,6 @@ pub(crate) async fn list(
             master: it.master,
         }));
     }
-    // A master user is one of the operator's staff.
-    sessions.retain(|it| holder.domain.is_none() || it.master.is_none());
     sessions.sort_by_key(|it| it.since);
     Ok(Json(OpenSessions {
         sessions,
@@ -101,11 +105,14 @@ pub(crate) async fn list(
 
 pub(crate) async fn kick(
     State(admin): Shared,
+    Extension(holder): Extension<Holder>,
     Path(address): Path<String>,
 ) -> Result<Json<Kicked>, ApiError> {
     let of = admin.sessions_of(address.parse()?).await?;
     // The nodes come first, since they could not count a session that the database has ended in IDLE.
-    let (ended, unanswered) = admin.events.kick(of.clone()).await;
+    let (sessions, unanswered) = admin.events.kick(of.clone()).await;
+    let is_counted = |it: &&Session| may_see(&holder, it);
+    let ended = sessions.iter().filter(is_counted).count() as u64;
     let is_saved = admin.outdate_logins(&of).await;
     match unanswered.is_empty() {
         true => Ok(Json(Kicked { ended })),

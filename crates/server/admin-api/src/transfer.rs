@@ -5,8 +5,9 @@ use axum::body::Bytes;
 use axum::extract::{Path, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{Extensions, HeaderMap, StatusCode};
+use candor_login::NamedAccount;
 use candor_mail::{AccountId, Address, Answer, Change, Operation, Query, Refusal, Step, Uses};
-use candor_mail::{HIDDEN_DAYS, Salvaging};
+use candor_mail::{HIDDEN_DAYS, Request, Salvaging};
 use candor_protocol::MailService;
 use candor_protocol::imap::spelling::USES;
 use serde::{Deserialize, Serialize};
@@ -101,29 +102,63 @@ pub(super) async fn call(
         let (notes, incarnation) = (admin.host().order_notes(), account.profile.incarnation);
         (notes.require_no_undone_lockout(&account.first_address, Some(incarnation))).await?;
     }
-    let holder = account.map(|it| Holder(it.first_address, it.profile.incarnation.account_id()));
+    let holder = (account.as_ref()).map(|it| {
+        Holder(
+            it.first_address.clone(),
+            it.profile.incarnation.account_id(),
+        )
+    });
     if expected.is_some() && holder.is_some() && expected != holder {
         let why = format!("{name} has become another account's address since this command began");
         return Err(ApiError::BadRequest(why));
     }
-    let mut answer = match keep_validities_rising(&admin, &name, &operation).await {
-        Ok(()) => admin.service.ask(&name, operation.clone()).await,
+    let rising = match keep_validities_rising(&admin, &name, &operation).await {
         Err(ApiError::Refused(refusal)) => Err(refusal),
-        Err(error) => return Err(error),
+        other => Ok(other?),
     };
-    // These are the answers at an account's new name.
-    if let Err(Refusal::NoSuchAccount) | Ok(Answer::Quarantined(false)) = answer {
-        answer = match admin.first_address(&name).await {
-            Ok(address) if address == name => answer,
-            Ok(address) => admin.service.ask(&address, operation).await,
-            Err(refusal) => Err(refusal),
-        };
-    }
+    let account = account.filter(|it| it.first_address == name || *it.name() == name);
+    let mut answer = match (rising, account) {
+        (Err(refusal), _) => Err(refusal),
+        (Ok(()), Some(account)) => ask_only(&admin, &account, operation).await,
+        (Ok(()), None) if expected.is_some() => Err(Refusal::NoSuchAccount),
+        (Ok(()), None) => ask_whoever_has(&admin, &name, operation).await,
+    };
     if let (Ok(answer), Some(_)) = (&mut answer, token.domain) {
         keep_to_migrated_mail(answer);
     }
     let answer = postcard::to_stdvec(&(answer, holder)).expect("an answer can be encoded");
     Ok((notes, answer))
+}
+
+/// The database refuses the call if the address has changed hands since the look-up.
+async fn ask_only(
+    admin: &Admin,
+    account: &NamedAccount,
+    operation: Operation,
+) -> Result<Answer, Refusal> {
+    let request = Request {
+        account: account.first_address.clone(),
+        incarnation: Some(account.profile.incarnation.without_login()),
+        operation,
+        watch: None,
+    };
+    Ok(admin.service.call(request).await?.answer)
+}
+
+async fn ask_whoever_has(
+    admin: &Admin,
+    name: &Address,
+    operation: Operation,
+) -> Result<Answer, Refusal> {
+    let answer = admin.service.ask(name, operation.clone()).await;
+    // These are the answers at an account's new name.
+    if let Err(Refusal::NoSuchAccount) | Ok(Answer::Quarantined(false)) = answer {
+        let address = admin.first_address(name).await?;
+        if address != *name {
+            return admin.service.ask(&address, operation).await;
+        }
+    }
+    answer
 }
 
 /// Before a transfer lists an account's folders, or gives one a UIDVALIDITY.

@@ -102,11 +102,11 @@ impl Sessions {
         entries.iter().map(|it| it.session.lock().clone()).collect()
     }
 
-    /// Returns how many there were. Their connections carry no more mail from now on.
-    pub fn kick(&self, of: &SessionsOf) -> usize {
+    /// Returns them. Their connections carry no more mail from now on.
+    pub fn kick(&self, of: &SessionsOf) -> Vec<Session> {
         let entries = self.find(of);
         entries.iter().for_each(|it| it.kick.give());
-        entries.len()
+        entries.iter().map(|it| it.session.lock().clone()).collect()
     }
 
     fn find(&self, of: &SessionsOf) -> Vec<Arc<Entry>> {

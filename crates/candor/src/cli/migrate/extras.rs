@@ -106,6 +106,10 @@ impl Extras {
         Ok(scripts.left_out)
     }
 
+    pub fn asks_pop3(&self) -> bool {
+        self.pop3.is_some()
+    }
+
     /// Brings the UIDLs, and keeps from POP3 what the source's did not offer.
     pub async fn bring_pop3(
         &self,

@@ -358,6 +358,7 @@ impl Migration {
             may_delete: self.options.allow_deletions,
             is_vouched_for: self.options.never_served,
             renumbers_high_validities: self.options.renumber_high_validities,
+            asks_pop3: self.extras.asks_pop3(),
             first_modseq: ModSeq(now.as_millis() as u64),
             progress: &self.progress,
         };

@@ -6,14 +6,13 @@ use candor_store::{Epoch, ReadPages, WritePages};
 use crate::account::mailbox::Mailbox;
 use crate::account::{accounts, aliases, directory, disk_space, limits};
 use crate::job::{Result, Stop};
-use crate::schema::{keys, records};
+use crate::schema::{Listing, keys, level, records};
 use crate::{
-    AccountId, Address, Answer, MAX_SCRIPT_BYTES, MAX_SCRIPT_NAME_BYTES, MAX_SCRIPTS, ScriptEdit,
-    ScriptRefusal, Scripts,
+    AccountId, Address, Answer, MAX_SCRIPT_BYTES, MAX_SCRIPT_NAME_BYTES, MAX_SCRIPTS,
+    SCRIPT_EDITS_LEVEL, ScriptEdit, ScriptRefusal, Scripts,
 };
 
 /// Of an account with neither a quota nor an active script, it reads only the listing.
-/// A suspended account's script does not run, since an intruder's could forward or destroy its mail.
 pub(crate) fn recipient(
     pages: &mut dyn ReadPages,
     address: &Address,
@@ -24,7 +23,7 @@ pub(crate) fn recipient(
     if let Some(alias) = listing.alias {
         return Ok(Answer::Alias(alias));
     }
-    let (mut quota, mut script) = (None, None);
+    let mut quota = None;
     // Beside a long change the usage is not known, and the delivery itself finds out about room.
     if listing.account.quota_bytes.is_some()
         && !Mailbox::open_for_delivery(pages, address, Some(&listing))?
@@ -33,16 +32,7 @@ pub(crate) fn recipient(
     {
         quota = accounts::quota(pages, address)?;
     }
-    if listing.access.has_active_script && !listing.access.is_suspended {
-        let mailbox = Mailbox::open_for_delivery(pages, address, Some(&listing))?;
-        if let Some(name) = mailbox.scripts(pages)?.active {
-            script = Some(records::require(
-                pages,
-                mailbox.tree()?,
-                &keys::script(&name),
-            )?);
-        }
-    }
+    let script = running(pages, address, &listing)?;
     if behind.is_some() || listing.naming.has_aliases {
         return Ok(Answer::NamedRecipient {
             quota,
@@ -76,6 +66,22 @@ pub(crate) fn require_plain_recipient(
     match is_plain {
         true => Ok(()),
         false => Err(crate::Refusal::NoSuchAccount.into()),
+    }
+}
+
+/// A suspended account's script does not run, since an intruder's could forward or destroy its mail.
+pub(crate) fn running(
+    pages: &mut dyn ReadPages,
+    address: &Address,
+    listing: &Listing,
+) -> Result<Option<Bytes>> {
+    if !listing.access.has_active_script || listing.access.is_suspended {
+        return Ok(None);
+    }
+    let mailbox = Mailbox::open_for_delivery(pages, address, Some(listing))?;
+    match mailbox.scripts(pages)?.active {
+        Some(name) => records::require(pages, mailbox.tree()?, &keys::script(&name)).map(Some),
+        None => Ok(None),
     }
 }
 
@@ -130,6 +136,13 @@ impl Mailbox<'_> {
         }
     }
 
+    pub fn require_script_edits(&self, pages: &mut dyn ReadPages, known: u32) -> Result<()> {
+        match level::allows(pages, SCRIPT_EDITS_LEVEL)? && self.header.script_edits == known {
+            true => Ok(()),
+            false => Err(crate::Refusal::Unavailable.into()),
+        }
+    }
+
     pub fn edit_scripts(
         mut self,
         pages: &mut dyn WritePages,
@@ -141,6 +154,10 @@ impl Mailbox<'_> {
             return Ok(Answer::Script(Err(refusal)));
         }
         let tree = self.ensure_tree(pages)?;
+        if level::allows(pages, SCRIPT_EDITS_LEVEL)? {
+            self.header.script_edits = self.header.script_edits.wrapping_add(1);
+            self.save(pages)?;
+        }
         match edit {
             ScriptEdit::Put { name, source } => {
                 disk_space::require(pages, limits::stored_bytes(source.len() as u64))?;

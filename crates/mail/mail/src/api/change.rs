@@ -258,6 +258,11 @@ pub enum Change {
     Cold(Box<ColdChange>),
     /// Each names its answer. From level 7 on.
     Withdrawal(Box<WithdrawalChange>),
+    /// Like `EditScripts`, but `Unavailable` unless [`Query::ScriptEdits`] would give `known`. From level 7 on.
+    EditKnownScripts {
+        edit: ScriptEdit,
+        known: u32,
+    },
     /// Like `Append` to INBOX, for a sender that has not looked the address up. Refused with `NoSuchAccount`
     /// unless it is that of an account with no active script and no other name. From level 7 on.
     AppendIfPlain {
@@ -304,6 +309,7 @@ impl Change {
             | Self::StoreKnown { .. }
             | Self::SetUses { .. }
             | Self::EditScripts(_)
+            | Self::EditKnownScripts { .. }
             | Self::KeepUidls { .. }
             | Self::GiveUp { .. }
             | Self::GiveUpHidden(_)
@@ -322,7 +328,7 @@ impl Change {
             Self::NoteSending { step, .. } => matches!(step, SendingStep::Withdraw),
             // A rehash names the hash that it replaces, and a claimed upload can't be abandoned.
             // Nothing is saved under a lost page. A redirect's id names its message.
-            // A withdrawal names UIDs, which its reinstatement does not give again.
+            // A withdrawal destroys nothing, and is kept in order by `WithdrawalChange::Fence`.
             Self::Rehash { .. }
             | Self::AbandonUpload { .. }
             | Self::CreateAccounts(_)

@@ -16,9 +16,9 @@ pub const PLAIN_APPEND_LEVEL: u64 = 7;
 pub const MAX_SEEN_NOTES: usize = 64;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Delivery<SiteSendings = Vec<SendingId>> {
+pub struct Delivery<Origin = WishOrigin> {
     /// One for each address. Together they name at most [`super::MAX_FILINGS`] copies, and as many redirects.
-    pub wishes: Vec<Wish<SiteSendings>>,
+    pub wishes: Vec<Wish<Origin>>,
     /// Absent if no wish needs it. Its own flags are not used.
     pub message: Option<NewMessage>,
     /// For Sieve's `duplicate`. They are left out if any wish is refused, since its mail may come again.
@@ -27,14 +27,22 @@ pub struct Delivery<SiteSendings = Vec<SendingId>> {
 
 /// What the scripts want for one address.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Wish<SiteSendings = Vec<SendingId>> {
+pub struct Wish<Origin = WishOrigin> {
     pub filings: Vec<Filing>,
     /// Where the message is kept if those cannot be made. Absent if a script has rejected it.
     pub fallback: Option<Filing>,
     pub redirects: Vec<Redirect>,
     pub letters: Vec<Letter>,
+    pub origin: Origin,
+}
+
+/// Whose scripts have made a wish.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct WishOrigin {
     /// The envelopes of both kinds that the site's script wants sent. No suspension stops those.
-    pub site_sendings: SiteSendings,
+    pub site_sendings: Vec<SendingId>,
+    /// The account's count when its own scripts were read. If it has another now, the delivery is put off.
+    pub outbox_stops: Option<u32>,
 }
 
 /// A message that a script has written: a vacation response, or a notification.
@@ -73,15 +81,15 @@ pub struct Delivered {
     pub uids: Vec<Uid>,
 }
 
-impl<SiteSendings> Delivery<SiteSendings> {
+impl<Origin> Delivery<Origin> {
     /// Release 0.5.0 lacks that field, which is the same as one of the type `()`.
-    pub fn map_site_sendings<New>(self, map: impl Fn(SiteSendings) -> New) -> Delivery<New> {
+    pub fn map_origins<New>(self, map: impl Fn(Origin) -> New) -> Delivery<New> {
         let wishes = self.wishes.into_iter().map(|it| Wish {
             filings: it.filings,
             fallback: it.fallback,
             redirects: it.redirects,
             letters: it.letters,
-            site_sendings: map(it.site_sendings),
+            origin: map(it.origin),
         });
         Delivery {
             wishes: wishes.collect(),

@@ -5,6 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Flags, Uses};
 
+/// From this level on, a mailbox counts the edits of its scripts.
+pub const SCRIPT_EDITS_LEVEL: u64 = 7;
 pub const MAX_SCRIPTS: usize = 32;
 pub const MAX_SCRIPT_BYTES: usize = 128 << 10;
 pub const MAX_SCRIPT_NAME_BYTES: usize = 512;

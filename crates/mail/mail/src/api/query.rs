@@ -169,6 +169,10 @@ pub enum Query {
     Cold(ColdQuery),
     /// `Scanned`. From level 7 on.
     Scan(Box<Scan>),
+    /// `RunningScript`. From [`super::INCIDENTS_LEVEL`] on.
+    RunningScript,
+    /// `ScriptEdits`. From [`super::SCRIPT_EDITS_LEVEL`] on.
+    ScriptEdits,
     /// `Withdrawal`. From level 7 on.
     Withdrawal(Box<WithdrawalQuery>),
     /// `Quota`, with nothing used: the one that this deleted account had last, which a revival gives it.

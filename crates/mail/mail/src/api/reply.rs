@@ -153,6 +153,12 @@ pub enum Answer {
     Timeline(super::TimelineReport),
     Cold(Box<ColdAnswer>),
     Scanned(Box<Scanned>),
+    ScriptEdits(u32),
+    RunningScript {
+        /// That of the active script, unless the account is suspended.
+        source: Option<Bytes>,
+        outbox_stops: u32,
+    },
     Withdrawal(Box<WithdrawalAnswer>),
     Indexed(u32),
 }

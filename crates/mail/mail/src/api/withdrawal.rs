@@ -142,4 +142,7 @@ pub enum WithdrawalChange {
     Reinstate { key: MessageKey, id: HiddenId },
     /// `Indexed`, with the number of these accounts that it has finished. For a whole database.
     Index(Vec<Address>),
+    /// `Done`. For a whole database, before an order searches it. A `Withdraw` or `Reinstate` that was sent
+    /// earlier then runs only if its sender still waits.
+    Fence,
 }

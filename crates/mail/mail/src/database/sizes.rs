@@ -10,7 +10,11 @@ pub fn change_bytes(change: &Change) -> usize {
             let keyword_bytes: usize = keywords.map(|it| size_of_val(it) + it.len()).sum();
             batch.end_of_spool.len() + size_of_val(&batch.messages[..]) + keyword_bytes
         }
-        Change::EditScripts(crate::ScriptEdit::Put { source, .. }) => source.len(),
+        Change::EditScripts(crate::ScriptEdit::Put { source, .. })
+        | Change::EditKnownScripts {
+            edit: crate::ScriptEdit::Put { source, .. },
+            ..
+        } => source.len(),
         Change::Append { message, .. }
         | Change::AppendIfPlain { message }
         | Change::File { message, .. }
@@ -40,6 +44,10 @@ pub fn reply_bytes(reply: &Reply) -> usize {
     match &reply.answer {
         Answer::Content(content) => content.bytes.len(),
         Answer::Script(Ok(source))
+        | Answer::RunningScript {
+            source: Some(source),
+            ..
+        }
         | Answer::NamedRecipient {
             script: Some(source),
             ..

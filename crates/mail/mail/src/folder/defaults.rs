@@ -53,6 +53,7 @@ impl Listing {
             numbering: None,
             folder_limit: None,
             reserved_folder: None,
+            script_edits: 0,
         };
         for folder in &self.default_folders {
             header.last_folder = id_after(header.last_folder)?;

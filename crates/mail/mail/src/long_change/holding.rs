@@ -13,26 +13,21 @@ use crate::schema::{
     Action, Advance, Charge, FolderState, HeldFolder, Holding, Listing, Plan, Task,
 };
 use crate::schema::{Header, Intent, Renaming, keys, records};
-use crate::{Address, Change, FolderId, Refusal, Uid, canonical_name};
+use crate::{Address, Change, FolderId, OutboxStep, Refusal, Uid, canonical_name};
 
 impl Change {
     /// Whether it is tried beside a long change, rather than after it.
     pub(crate) fn may_pass_long_change(&self) -> bool {
         self.source_folder().is_some()
-            || matches!(
-                self,
-                Self::Append { .. }
-                    | Self::AppendBatch { .. }
-                    | Self::AppendEach { .. }
-                    | Self::File { .. }
-                    | Self::Deliver(_)
-                    | Self::AppendIfPlain { .. }
-                    | Self::NoteSending { .. }
-                    | Self::NoteSeen { .. }
-            )
+            || self.is_of_delivery()
+            || matches!(self, Self::AppendBatch { .. } | Self::AppendEach { .. })
     }
 
     fn is_of_delivery(&self) -> bool {
+        if let Self::EditOutbox { step, .. } = self {
+            // Only that one touches a folder.
+            return !matches!(step, OutboxStep::Return { .. });
+        }
         matches!(
             self,
             Self::Append { .. }

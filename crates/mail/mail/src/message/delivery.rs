@@ -38,6 +38,7 @@ impl Mailbox<'_> {
         if !level::allows(pages, DELIVERY_LEVEL)? {
             return Err(Stop::invalid("run `candor upgrade finish` first"));
         }
+        self.require_no_stop_since(&delivery.wishes)?;
         self.ensure_tree(pages)?;
         let mut delivered = Delivered {
             choices: vec![Choice::AsWished; delivery.wishes.len()],

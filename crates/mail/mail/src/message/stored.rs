@@ -41,6 +41,20 @@ pub(crate) fn create(
     write_value(pages, Value::new(tree, &key), &message.last_piece)
 }
 
+/// `None` if the message is gone. A long structure outlasts its record, until it is reclaimed.
+pub(crate) fn references(
+    pages: &mut dyn ReadPages,
+    tree: Tree,
+    id: StoredId,
+) -> Result<Option<u64>> {
+    let key = keys::stored(id, Part::Record);
+    let Some(record) = records::get::<StoredMessage>(pages, tree, &key)? else {
+        return Ok(None);
+    };
+    let copies = copies::of(pages, tree, id)?;
+    Ok(Some(record.references.saturating_add(copies.into())))
+}
+
 pub(crate) fn share(pages: &mut dyn WritePages, tree: Tree, id: StoredId) -> Result<()> {
     let key = keys::stored(id, Part::Record);
     let mut stored: StoredMessage = records::require(pages, tree, &key)?;

@@ -127,7 +127,7 @@ impl Mailbox<'_> {
         let (tree, inbox) = (self.tree()?, self.folder_named(pages, INBOX)?);
         inbox.check_room(2, 1)?;
         let (modseq, mut entries) = (inbox.next_modseq()?, Vec::new());
-        if !queued.is_filed {
+        if !queued.is_filed || self.has_stopped_last_copy(pages, &queued)? {
             stored::share(pages, tree, queued.stored)?;
             for mut other in all(pages, tree)? {
                 if other.stored.0 == queued.stored.0 {

@@ -44,7 +44,7 @@ impl<'a> Outgoing<'a> {
             // Whichever of the two clocks is ahead, it does not wait.
             due_unix_seconds: (envelope.since_unix_seconds.unwrap_or(0)).min(now.unix_seconds),
             fallback_flags,
-            is_of_site: wish.site_sendings.contains(&envelope.id),
+            is_of_site: wish.origin.site_sendings.contains(&envelope.id),
         }
     }
 

@@ -170,6 +170,11 @@ pub(super) fn apply(
             unix_seconds,
             kept_seconds,
         } => open(pages)?.note_seen(pages, id, unix_seconds, kept_seconds)?,
+        Change::EditKnownScripts { edit, known } => {
+            let mailbox = open(pages)?;
+            mailbox.require_script_edits(pages, *known)?;
+            return mailbox.edit_scripts(pages, address, edit).map(Some);
+        }
         Change::KeepUidls { part, uidls } => open(pages)?.keep_uidls(pages, *part, uidls)?,
         &Change::NoteSending { id, step } => {
             return open(pages)?.note_sending(pages, id, step).map(Some);

@@ -31,6 +31,9 @@ pub(crate) fn query(
     let mut open = |pages: &mut dyn ReadPages| {
         let mailbox = match salvaging {
             Some(_) => Mailbox::open_for_salvage(pages, address, is_quarantined)?,
+            None if is_of_scripts(request, query) => {
+                return Mailbox::open_for_delivery(pages, address, listing.as_ref());
+            }
             None => *opened.insert(Mailbox::open_beside(pages, address, listing.as_ref())?),
         };
         mailbox.heeding_floor(pages, timeline)
@@ -92,6 +95,14 @@ pub(crate) fn query(
         }
         &Query::Uidls { part } => Answer::Uidls(open(pages)?.uidls(pages, part)?),
         Query::Scripts => Answer::Scripts(open(pages)?.scripts(pages)?),
+        Query::ScriptEdits => Answer::ScriptEdits(open(pages)?.header.script_edits),
+        Query::RunningScript => {
+            let listing = directory::require(pages, address)?;
+            Answer::RunningScript {
+                source: scripts::running(pages, address, &listing)?,
+                outbox_stops: listing.outbox_stops,
+            }
+        }
         Query::Script { name } => {
             let source = open(pages)?.script(pages, name)?;
             Answer::Script(source.ok_or(crate::ScriptRefusal::NoSuchScript))
@@ -128,14 +139,6 @@ pub(crate) fn query(
                 messages, bytes, ..
             } = Mailbox::open_with(pages, address, listing.as_ref())?.header;
             Answer::Usage { messages, bytes }
-        }
-        // A script asks this at delivery.
-        Query::Names {
-            with_subscriptions: false,
-            even_if_many: true,
-        } if request.incarnation.is_none() && salvaging.is_none() => {
-            let mailbox = Mailbox::open_for_delivery(pages, address, listing.as_ref())?;
-            Answer::Names(mailbox.list_names(pages, false)?)
         }
         &Query::Names {
             with_subscriptions,
@@ -251,4 +254,20 @@ pub(crate) fn query(
         Query::Cold(it) => cooling::query(pages, address, it)?,
     };
     reply(pages, request, opened, timeline, answer)
+}
+
+/// What running a script or sending its mail needs. That waits for no long change, not even a RENAME.
+fn is_of_scripts(request: &Request, query: &Query) -> bool {
+    match query {
+        Query::Names {
+            with_subscriptions: false,
+            even_if_many: true,
+        } => !request.incarnation.is_some_and(|it| it.is_of_login()),
+        Query::Scripts
+        | Query::Script { .. }
+        | Query::ScriptEdits
+        | Query::Outbox { .. }
+        | Query::OutboxContent { .. } => true,
+        _ => false,
+    }
 }

@@ -55,6 +55,8 @@ record! {
         80 => folder_limit: Option<FolderId>,
         /// Level 6. A skip starts from here, if this is beyond `last_folder`.
         81 => reserved_folder: Option<FolderId>,
+        /// Level 7. It counts the edits of its scripts, even those that change nothing.
+        90 => script_edits: u32,
     }
 
     /// Under what an account gives out the ids of folders and stored messages. Under any other

@@ -400,3 +400,80 @@ fn mail_that_just_fits_beside_a_copy_does_not_wait() {
         );
     }
 }
+
+#[test]
+fn scripts_run_and_their_mail_leaves_beside_any_long_change() {
+    let (_, inbox) = with_mail();
+    let expunge = Change::Expunge {
+        folder: inbox,
+        uids: None,
+    };
+    for long_change in [
+        copy(inbox, set(EVERY), "Copies", false),
+        expunge,
+        rename("Old", "New"),
+    ] {
+        let (mut lone, _) = with_mail();
+        for number in 0..2000 {
+            lone.must(ANN, create_folder(&format!("Old/{number}")));
+        }
+        let redirect = super::outbox::redirect(1);
+        let (id, redirects) = (redirect.id, vec![redirect]);
+        let filings = vec![Filing {
+            folder: INBOX.into(),
+            flags: flags(Flags::DELETED, &[]),
+            creates: None,
+        }];
+        lone.must(
+            ANN,
+            Change::File {
+                filings,
+                redirects,
+                message: message(5),
+            },
+        );
+        let Ok(Answer::DueRedirects(due)) = lone.ask(ANN, super::outbox::due_by(u64::MAX)) else {
+            panic!("nothing is due");
+        };
+        let due = due[0].unix_seconds;
+        let Ok(Answer::Account(_, incarnation)) = lone.ask(ANN, Query::Account) else {
+            panic!("no account");
+        };
+        begin(&mut lone, long_change);
+
+        let names = Query::Names {
+            with_subscriptions: false,
+            even_if_many: true,
+        };
+        let mut call = lone.new_call(ANN, Operation::Query(names));
+        call.request.incarnation = Some(incarnation.without_login());
+        assert!(matches!(lone.attempt(&call), Ok(Some(_))));
+        let queries = [
+            Query::RunningScript,
+            Query::Scripts,
+            Query::Script { name: "a".into() },
+            Query::Outbox { only: Some(id) },
+            Query::OutboxContent { id, offset: 0 },
+        ];
+        for query in queries {
+            assert!(beside(&mut lone, Operation::Query(query)).is_some());
+        }
+        for step in [
+            OutboxStep::Postpone {
+                due,
+                unix_seconds: 2000,
+            },
+            OutboxStep::Remove,
+        ] {
+            let edit = Operation::Change(Change::EditOutbox { id, step });
+            assert_eq!(beside(&mut lone, edit), Some(Answer::Done));
+        }
+        while lone.resume(ANN) == Progress::More {}
+        assert_eq!(
+            lone.ask(ANN, Query::Outbox { only: None }),
+            Ok(Answer::Redirects(Vec::new()))
+        );
+        lone.tidy();
+        (lone.read(|pages| invariants::check(pages, Leaks::Forbidden))).unwrap();
+    }
+}

@@ -242,7 +242,10 @@ fn what_was_queued_before_a_stop_is_never_sent_unless_it_is_the_sites() {
     for edits in [suspension, vec![AccessEdit::StopOutbox]] {
         let mut lone = with_room(1 << 20);
         let first = Wish {
-            site_sendings: vec![redirect(3).id],
+            origin: WishOrigin {
+                site_sendings: vec![redirect(3).id],
+                outbox_stops: None,
+            },
             ..with_letter(wish(&[], &[1, 2, 3]), 50, 4, 1000)
         };
         deliver(&mut lone, vec![first]);
@@ -268,4 +271,50 @@ fn a_delivery_that_was_filtered_before_the_suspension_sends_nothing() {
     lone.must(ANN, Change::EditAccess(AccessEdit::Suspend));
     deliver(&mut lone, vec![wish(&[], &[1])]);
     assert_eq!(begin_sending(&mut lone, 1), Err(Refusal::Suspended));
+}
+
+#[test]
+fn a_script_that_was_read_before_a_stop_does_nothing_after_it() {
+    let suspension = vec![AccessEdit::Suspend, AccessEdit::Resume];
+    for edits in [suspension, vec![AccessEdit::StopOutbox]] {
+        let mut lone = with_room(1 << 20);
+        let read = |lone: &mut Lone| {
+            let Ok(Answer::RunningScript { outbox_stops, .. }) =
+                lone.ask(ANN, Query::RunningScript)
+            else {
+                panic!("another answer");
+            };
+            let mut wish = wish(&["Desk"], &[1]);
+            wish.origin.outbox_stops = Some(outbox_stops);
+            vec![wish]
+        };
+        let early = read(&mut lone);
+        for edit in edits {
+            lone.must(ANN, Change::EditAccess(edit));
+        }
+        assert_eq!(lone.change(ANN, change(early)), Err(Refusal::Unavailable));
+        assert_eq!((counts(&mut lone), queued(&mut lone).len()), ([0, 0], 0));
+        let late = read(&mut lone);
+        assert_eq!(deliver(&mut lone, late), [AsWished]);
+    }
+}
+
+#[test]
+fn stopped_redirects_return_their_message_once_if_its_copies_are_gone() {
+    for (is_expunged, is_stopped, in_inbox) in [(true, true, 3), (false, true, 2), (true, false, 2)]
+    {
+        let mut lone = with_room(1 << 20);
+        deliver(&mut lone, vec![wish(&["Desk"], &[1, 2])]);
+        if is_expunged {
+            lone.must(ANN, delete_folder("Desk"));
+        }
+        if is_stopped {
+            lone.must(ANN, Change::EditAccess(AccessEdit::StopOutbox));
+        }
+        give_up(&mut lone, 1);
+        give_up(&mut lone, 2);
+        assert_eq!(lone.open(ANN, INBOX).folder.messages, in_inbox);
+        lone.tidy();
+        (lone.read(|pages| invariants::check(pages, Leaks::Forbidden))).unwrap();
+    }
 }

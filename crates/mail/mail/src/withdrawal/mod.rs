@@ -50,6 +50,7 @@ pub(crate) fn apply<'a>(
         }
         &WithdrawalChange::Reinstate { key, id } => open(pages)?.reinstate(pages, key, id),
         WithdrawalChange::Index(accounts) => indexing::step(pages, accounts).map(Answer::Indexed),
+        WithdrawalChange::Fence => Ok(Answer::Done),
     }
 }
 

@@ -14,9 +14,9 @@ use super::has_folder;
 use super::message_keys::{MAX_READ_AT_ONCE, keys_from, keys_of};
 use crate::account::mailbox::Mailbox;
 use crate::job::{Result, Stop};
-use crate::message::copies;
-use crate::schema::keys::{self, HIDDEN, OUTBOX, Part};
-use crate::schema::{Entry, Hidden, Queued, StoredId, StoredMessage, records};
+use crate::message::stored::references;
+use crate::schema::keys::{self, HIDDEN, OUTBOX};
+use crate::schema::{Entry, Hidden, Queued, StoredId, records};
 use crate::{CopyPlace, FolderId, FoundCopy, HiddenId, Search, WithdrawalAnswer};
 
 const MAX_SCANNED_KEYS: usize = 4096;
@@ -44,7 +44,8 @@ impl Mailbox<'_> {
             if search.from.is_empty() {
                 has_missed = !std::mem::take(&mut search.sought).is_empty();
                 for (id, counted) in std::mem::take(&mut search.counted) {
-                    has_missed |= references(pages, tree, id)?.is_some_and(|it| it != counted);
+                    has_missed |=
+                        references(pages, tree, StoredId(id))?.is_some_and(|it| it != counted);
                 }
             }
             is_done = search.sought.is_empty() && search.lead == Default::default();
@@ -107,7 +108,7 @@ impl Search {
             (keys, self.lead.unread_from) = (read.keys, read.next);
         }
         for (id, _) in keys.into_iter().filter(|it| it.1 == self.key) {
-            (self.sought).extend(references(pages, tree, id)?.map(|it| (id, it)));
+            (self.sought).extend(references(pages, tree, StoredId(id))?.map(|it| (id, it)));
         }
         self.counted = self.sought.clone();
         Ok(())
@@ -161,16 +162,6 @@ impl Search {
         self.sought = Vec::from_iter(sought);
         Ok(met)
     }
-}
-
-/// `None` if the message is gone. A long structure outlasts its record, until it is reclaimed.
-fn references(pages: &mut dyn ReadPages, tree: Tree, id: u64) -> Result<Option<u64>> {
-    let key = keys::stored(StoredId(id), Part::Record);
-    let Some(record) = records::get::<StoredMessage>(pages, tree, &key)? else {
-        return Ok(None);
-    };
-    let copies = copies::of(pages, tree, StoredId(id))?;
-    Ok(Some(record.references.saturating_add(copies.into())))
 }
 
 fn in_folder(key: &[u8], entry: Entry) -> Result<(u64, CopyPlace)> {

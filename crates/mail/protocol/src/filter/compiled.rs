@@ -26,6 +26,8 @@ const INLINE_SOURCE_BYTES: usize = 4 << 10;
 #[derive(Clone, Debug)]
 pub(crate) struct Held {
     pub needs: Needs,
+    /// See [`candor_mail::WishOrigin::outbox_stops`]. Absent in the cache.
+    pub outbox_stops: Option<u32>,
     /// Empty in the cache, since it differs between accounts.
     pub included: Vec<(ScriptName, Result<Held, Error>)>,
     form: Form,
@@ -67,6 +69,7 @@ impl Held {
     pub fn uncounted(script: Arc<Script>) -> Self {
         Self {
             needs: script.needs,
+            outbox_stops: None,
             form: Form::Compiled(script),
             claim: None,
             included: Vec::new(),
@@ -232,6 +235,7 @@ impl Compiled {
         let claim = Some(claim.into());
         let held = Held {
             needs,
+            outbox_stops: None,
             form,
             claim,
             included: Vec::new(),

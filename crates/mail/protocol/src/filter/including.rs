@@ -1,7 +1,7 @@
 //! Gathers the scripts that run for an account, with all that they may include.
 
 use bytes::Bytes;
-use candor_mail::{Address, Answer, Operation, Query, Refusal};
+use candor_mail::{Address, Answer, INCIDENTS_LEVEL, Operation, Query, Refusal};
 use candor_sieve::{Error, ScriptName};
 
 use super::{Held, Settings};
@@ -13,9 +13,15 @@ impl Settings {
         &self,
         service: &impl MailService,
         account: &Address,
-        own: Option<Bytes>,
+        mut own: Option<Bytes>,
     ) -> Result<Vec<Held>, Refusal> {
         let mut scripts = Vec::from_iter(self.site_script.clone().map(Held::uncounted));
+        let mut outbox_stops = None;
+        let may_run_own = own.is_some() || scripts.iter().any(|it| !it.includes().is_empty());
+        if may_run_own && service.level() >= INCIDENTS_LEVEL {
+            let (source, stops) = Box::pin(running_script(service, account)).await?;
+            (own, outbox_stops) = (own.and(source), Some(stops));
+        }
         if let Some(source) = own {
             match Box::pin(self.compile(account, source)).await? {
                 Ok(held) => scripts.push(held),
@@ -24,6 +30,9 @@ impl Settings {
         }
         for script in scripts.iter_mut().filter(|it| !it.includes().is_empty()) {
             Box::pin(self.add_included(service, account, script)).await?;
+        }
+        for script in scripts.iter_mut().filter(|it| it.runs_personal_script()) {
+            script.outbox_stops = outbox_stops;
         }
         Ok(scripts)
     }
@@ -45,16 +54,16 @@ impl Settings {
         script: &mut Held,
     ) -> Result<(), Refusal> {
         let ask = |query| service.ask(account, Operation::Query(query));
-        let Answer::Scripts(mut own) = ask(Query::Scripts).await? else {
+        let Answer::Scripts(own) = ask(Query::Scripts).await? else {
             return Err(Refusal::Unavailable);
         };
-        // A suspended account's scripts do not run, even where the site's includes one.
+        let mut is_suspended = false;
         if script.is_of_site() && !own.names.is_empty() {
             let Answer::Access(_, access, incarnation) = ask(Query::Access).await? else {
                 return Err(Refusal::Unavailable);
             };
             match access.is_suspended {
-                true => own.names.clear(),
+                true => is_suspended = true,
                 false => (service.require_no_undone_lockout(account, Some(incarnation))).await?,
             }
         }
@@ -66,6 +75,10 @@ impl Settings {
                     (self.global_scripts.get(name)).map(|it| Ok(Held::uncounted(it.clone())))
                 }
                 ScriptName::Personal(name) if !own.names.contains(name) => None,
+                // It counts as empty, since the site's script might fail without it.
+                ScriptName::Personal(_) if is_suspended => {
+                    Some(self.compile(account, Bytes::new()).await?)
+                }
                 ScriptName::Personal(name) => {
                     match ask(Query::Script { name: name.clone() }).await? {
                         Answer::Script(Ok(source)) => Some(self.compile(account, source).await?),
@@ -80,5 +93,22 @@ impl Settings {
             script.included.extend(found.map(|it| (name, it)));
         }
         Ok(())
+    }
+}
+
+/// With the account's count of stops, as it is at the same moment.
+pub(super) async fn running_script(
+    service: &impl MailService,
+    account: &Address,
+) -> Result<(Option<Bytes>, u32), Refusal> {
+    match service
+        .ask(account, Operation::Query(Query::RunningScript))
+        .await?
+    {
+        Answer::RunningScript {
+            source,
+            outbox_stops,
+        } => Ok((source, outbox_stops)),
+        _ => Err(Refusal::Unavailable),
     }
 }

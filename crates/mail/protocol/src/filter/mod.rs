@@ -130,9 +130,20 @@ impl Filtering {
             incarnation: self.incarnation,
         };
         let filtered = async {
-            Arc::new(self)
-                .decide(service, settings, content.as_ref().map_err(Refusal::clone)?)
-                .await
+            let stops = self.scripts.iter().find_map(|it| it.outbox_stops);
+            let content = content.as_ref().map_err(Refusal::clone)?;
+            let mut verdict = Arc::new(self).decide(service, settings, content).await?;
+            verdict.wish.origin.outbox_stops = stops;
+            // No transaction checks a message that is discarded or rejected.
+            if let Some(stops) = stops.filter(|_| !verdict.wish.needs_message())
+                && including::running_script(service, &service.account)
+                    .await?
+                    .1
+                    != stops
+            {
+                return Err(Refusal::Unavailable);
+            }
+            Ok(verdict)
         };
         Box::pin(filtered).await
     }
@@ -215,9 +226,9 @@ impl Filtering {
             }
             if let Some(relay) = &settings.relay {
                 (self.add_sendings(service, relay, content, &outcome, &mut wish)).await;
-                // The site's script runs first, so all that is wished so far is its own.
-                if !script.runs_personal_script() {
-                    wish.site_sendings = wish.envelopes().map(|it| it.id).collect();
+                // The site's script runs first, so all that is wished so far is of this run.
+                if script.is_of_site() {
+                    wish.origin.site_sendings = sending::of_site(&wish, &outcome);
                 }
                 remarks.redirected_to.append(&mut outcome.redirects);
             }

@@ -110,3 +110,18 @@ impl Filtering {
         short(hasher.finalize())
     }
 }
+
+/// The envelopes that the site's script has asked for itself, and not in an account's script that it includes.
+pub(super) fn of_site(wish: &Wish, outcome: &Outcome) -> Vec<SendingId> {
+    let outer = &outcome.outside_personal;
+    let redirects = (wish.redirects.iter()).filter(|it| outer.redirected_to.contains(&it.to));
+    // A response comes before the notifications.
+    let responses = usize::from(outcome.response.is_some()).min(wish.letters.len());
+    let (response, notifications) = wish.letters.split_at(responses);
+    let response = response.iter().filter(|_| outer.has_response);
+    let notifications = notifications
+        .iter()
+        .filter(|it| outer.notifies(&it.envelope.to));
+    let letters = response.chain(notifications).map(|it| &it.envelope);
+    redirects.chain(letters).map(|it| it.id).collect()
+}

@@ -21,8 +21,8 @@ use crate::{MailService, pace};
 pub use batch::Batch;
 pub use budget::Budget;
 use budget::{Claim, Claimant};
+pub(crate) use deliveries::{Copies, Filed, Orders};
 use deliveries::{Deliveries, Progress};
-pub(crate) use deliveries::{Filed, Orders};
 use pieces::Pieces;
 pub use series::Series;
 
@@ -47,6 +47,8 @@ pub struct Target {
     pub watch: Option<Watch>,
     /// Then it may go to no folder, so it is not weighed against the quota until its end.
     pub may_be_redirected: bool,
+    /// The place of an earlier target that shares its copies. Only that one is sent the pieces.
+    pub shares_with: Option<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -67,6 +67,11 @@ impl<T: Transport> Connection<T> {
         self.stream.has_hung_up()
     }
 
+    /// Whether the client has taken all that was sent. One that has closed both ways resets instead.
+    pub async fn has_taken_all(&mut self) -> bool {
+        within(PROBE_TIMEOUT, self.stream.probe(b"")).await.is_ok()
+    }
+
     pub fn tls(&self) -> Tls {
         self.stream.tls()
     }
@@ -152,7 +157,7 @@ impl<T: Transport> Connection<T> {
     }
 }
 
-/// ManageSieve has no line with which to probe, so a client that has closed one way has gone.
+/// ManageSieve has no line with which to probe, so a client that has closed one way may have gone.
 impl<T: Transport> Caller for Connection<T> {
     async fn still_waits(&mut self, awake: Duration) -> bool {
         let is_there = self.stream.silence() < PROBE_AFTER_SILENCE.min(awake)

@@ -63,7 +63,6 @@ pub(super) async fn file<S: MailService>(
     drop(content);
     let orders = Orders {
         verdicts: &verdicts,
-        groups: &groups(recipients),
     };
     let (message_id, mut results) = intake.file(&orders).await;
     for (result, recipient) in results.iter_mut().zip(recipients) {
@@ -77,22 +76,22 @@ pub(super) async fn file<S: MailService>(
 }
 
 fn fate(outcome: (Result<Verdict, Refusal>, Filed)) -> Fate {
-    let (Verdict { wish, mut remarks }, places) = match outcome {
+    let (Verdict { wish, mut remarks }, copies) = match outcome {
         (Err(refusal), _) | (_, Err(refusal)) => return Fate::Refused(refusal),
-        (Ok(verdict), Ok(places)) => (verdict, places),
+        (Ok(verdict), Ok(copies)) => (verdict, copies),
     };
     if let Some(remarks) = &mut remarks {
         if let Some(reason) = &remarks.rejection {
-            return Fate::Rejected(rejection(reason), places);
+            return Fate::Rejected(rejection(reason), copies.places);
         }
         let wanted = wish.filings.iter().map(|it| &it.folder);
-        remarks.has_failed |= !wanted.eq(places.iter().map(|it| &it.folder));
+        remarks.has_failed |= !wanted.eq(copies.places.iter().map(|it| &it.folder));
     }
-    Fate::Accepted(places, remarks)
+    Fate::Accepted(copies, remarks)
 }
 
 /// For each recipient, the place of the first with which it shares its copies, or else its own.
-fn groups(recipients: &[Recipient]) -> Vec<usize> {
+pub(super) fn groups(recipients: &[Recipient]) -> Vec<usize> {
     let mut firsts = HashMap::<_, Vec<usize>>::new();
     let first_of = |(place, recipient): (usize, &Recipient)| {
         let firsts = firsts.entry(recipient.account.clone()).or_default();

@@ -39,6 +39,8 @@ struct Found {
     /// Its incarnation, and any new name. They are known if it has a script, or may have aliases.
     identity: Option<(Incarnation, Option<Address>)>,
     has_aliases: bool,
+    /// Saving the message weighs it again, exactly.
+    has_room: bool,
 }
 
 impl Found {
@@ -66,6 +68,10 @@ impl Found {
         let is_pinned = account != *asked || self.script.is_some();
         let mut scripts = (settings.filter.scripts(service, &account, self.script)).await?;
         (scripts.iter_mut()).for_each(|it| it.set_namespace(&self.namespace));
+        // A message that is only redirected needs no room.
+        if !self.has_room && !scripts.iter().any(|it| it.needs.redirects) {
+            return Err(Refusal::OverQuota);
+        }
         Ok(Recipient {
             incarnation: incarnation.filter(|_| is_pinned),
             account,
@@ -93,7 +99,7 @@ impl Recipient {
     ) -> Result<Self, Refusal> {
         let named_at = Instant::now();
         for (name, given, detail) in names(settings, address)? {
-            if let Some(found) = find_with_room(service, &name, message_bytes).await? {
+            if let Some(found) = find_account(service, &name, message_bytes).await? {
                 let base = (&name, spell(&name, &given));
                 return found
                     .into_recipient(service, settings, base, detail, named_at)
@@ -222,16 +228,14 @@ fn spell(account: &Address, given: &str) -> String {
 
 /// Whether an account, or an alias of one, has exactly this name.
 pub(super) async fn is_in_use(service: &impl MailService, name: &Address) -> Result<bool, Refusal> {
-    match find_with_room(service, name, 0).await {
+    match find_account(service, name, 0).await {
         Ok(found) => Ok(found.is_some()),
-        Err(Refusal::OverQuota) => Ok(true),
         Err(Refusal::NoSuchAccount) => Ok(false),
         Err(refusal) => Err(refusal),
     }
 }
 
-/// An account without room is an error. Saving the message weighs it again, exactly.
-async fn find_with_room(
+async fn find_account(
     service: &impl MailService,
     address: &Address,
     message_bytes: u64,
@@ -273,10 +277,10 @@ async fn find_with_room(
         Err(other) => return Err(other),
     };
     // Not even an exact fit leaves room for the trace fields.
-    if quota.is_some_and(|it| it.used_bytes.saturating_add(message_bytes) >= it.limit_bytes) {
-        return Err(Refusal::OverQuota);
-    }
+    let has_room =
+        quota.is_none_or(|it| it.used_bytes.saturating_add(message_bytes) < it.limit_bytes);
     Ok(Some(Found {
+        has_room,
         account,
         script,
         namespace,

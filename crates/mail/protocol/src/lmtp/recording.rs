@@ -9,13 +9,13 @@ use candor_mail::Refusal;
 use super::recipient::Recipient;
 use super::reply::Reply;
 use crate::filter::Remarks;
-use crate::intake::Saved;
+use crate::intake::{Copies, Saved};
 use crate::outcome_of;
 
 #[derive(Clone)]
 pub(super) enum Fate {
     /// With what the scripts did, if any ran.
-    Accepted(Vec<Place>, Option<Remarks>),
+    Accepted(Copies, Option<Remarks>),
     /// By a script, with the line that says so and the copies that the site has kept.
     Rejected(String, Vec<Place>),
     Refused(Refusal),
@@ -36,13 +36,28 @@ impl Fate {
     pub fn without_script((result, recipient): (Result<Saved, Refusal>, &Recipient)) -> Self {
         result.map_or_else(Self::Refused, |saved| {
             let (folder, uid) = (recipient.folder.clone(), Some(saved.uid.0));
-            Self::Accepted(vec![Place { folder, uid }], None)
+            let places = vec![Place { folder, uid }];
+            Self::Accepted(
+                Copies {
+                    places,
+                    carrier: None,
+                },
+                None,
+            )
         })
+    }
+
+    /// The recipient whose id is in the copies that this one shares.
+    pub fn carrier(&self) -> Option<usize> {
+        match self {
+            Self::Accepted(copies, _) => copies.carrier,
+            _ => None,
+        }
     }
 
     pub fn reply(&self, id: EventId) -> String {
         match self {
-            Self::Accepted(places, _) if places.is_empty() => {
+            Self::Accepted(Copies { places, .. }, _) if places.is_empty() => {
                 format!("250 2.0.0 {id} Saved in no folder, as a Sieve script asked")
             }
             Self::Accepted(..) => format!("250 2.0.0 {id} Saved"),
@@ -69,7 +84,7 @@ impl Fate {
             outcome
         };
         if let Self::Accepted(
-            places,
+            Copies { places, .. },
             Some(Remarks {
                 has_failed: true, ..
             }),
@@ -80,8 +95,12 @@ impl Fate {
         }
         timings::note(Operation::Delivery, outcome, arrival.took);
         let (saved, redirects) = match self {
-            Self::Accepted(places, Some(remarks)) => (&places[..], &remarks.redirected_to[..]),
-            Self::Accepted(places, None) | Self::Rejected(_, places) => (&places[..], &[][..]),
+            Self::Accepted(Copies { places, .. }, Some(remarks)) => {
+                (&places[..], &remarks.redirected_to[..])
+            }
+            Self::Accepted(Copies { places, .. }, None) | Self::Rejected(_, places) => {
+                (&places[..], &[][..])
+            }
             // A deleted account's events have been erased.
             Self::Refused(Refusal::NoSuchAccount) => return,
             _ => Default::default(),
@@ -112,7 +131,7 @@ impl Fate {
     fn verdict(&self, recipient: &Recipient) -> Option<&'static str> {
         Some(match self {
             Self::Rejected(..) => "reject",
-            Self::Accepted(places, Some(remarks)) => match &places[..] {
+            Self::Accepted(Copies { places, .. }, Some(remarks)) => match &places[..] {
                 _ if remarks.has_failed => "error",
                 [] if remarks.redirected_to.is_empty() => "discard",
                 [] => "redirect",

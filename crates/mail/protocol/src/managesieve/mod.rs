@@ -1,5 +1,6 @@
 //! ManageSieve (RFC 5804). An `OK` to a change means saved, and `NO (TRYLATER)` means try again.
 
+mod editing;
 mod strangers;
 mod syntax;
 
@@ -7,7 +8,6 @@ use std::time::Duration;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
-use candor_events::{Event, EventId, Kind, Outcome, timings};
 use candor_mail::{
     Address, Answer, Change, Incarnation, MAX_SCRIPT_BYTES, MAX_SCRIPTS, Operation, Query, Refusal,
     Request, ScriptEdit, ScriptRefusal, Scripts,
@@ -51,6 +51,8 @@ struct Session<T, S, L> {
     login_deadline: Instant,
     stranger: Option<std::sync::Arc<strangers::Stranger>>,
     user: Option<(Address, Incarnation)>,
+    /// The account's count of edits at the login, plus this session's own.
+    known_edits: Option<u32>,
 }
 
 /// Serves one client until it leaves or is sent away.
@@ -71,6 +73,7 @@ pub async fn serve(
         login,
         login_deadline: Instant::now() + LOGIN_TIMEOUT,
         user: None,
+        known_edits: None,
     };
     let Err(ending) = tokio::select! {
         ended = session.run() => ended,
@@ -248,6 +251,7 @@ impl<T: Transport, S: MailService, L: Login> Session<T, S, L> {
         Ok(match checked {
             Ok(user) => {
                 self.user = Some(user);
+                self.learn_edits().await;
                 Status::ok("Logged in")
             }
             Err(Denial::Wrong | Denial::NotMaster) => Status::no("Authentication failed"),
@@ -326,41 +330,6 @@ impl<T: Transport, S: MailService, L: Login> Session<T, S, L> {
         self.edit(edit).await
     }
 
-    async fn edit(&mut self, edit: ScriptEdit) -> Result<(), Status> {
-        let (action, script) = match &edit {
-            ScriptEdit::Put { name, .. } => ("put", name.clone()),
-            ScriptEdit::Activate { name: Some(name) } => ("activate", name.clone()),
-            ScriptEdit::Activate { name: None } => ("deactivate", String::new()),
-            ScriptEdit::Delete { name } => ("delete", name.clone()),
-            ScriptEdit::Rename { from, .. } => ("rename", from.clone()),
-        };
-        let began = Instant::now();
-        let answer = self
-            .call(Operation::Change(Change::EditScripts(edit)))
-            .await;
-        let (outcome, result) = match answer {
-            Ok(Answer::Script(Ok(_))) => (Outcome::Ok, Ok(())),
-            Ok(Answer::Script(Err(refusal))) => (Outcome::Refused, Err(refusal.into())),
-            Ok(_) => (Outcome::TryAgain, Err(Refusal::Unavailable.into())),
-            Err(refusal) => (crate::outcome_of(&refusal), Err(refusal.into())),
-        };
-        timings::note(timings::Operation::Script, outcome, began.elapsed());
-        if matches!(outcome, Outcome::Ok | Outcome::InDoubt) {
-            candor_events::record(Event {
-                id: EventId::draw(),
-                account: self.user.as_ref().map(|it| it.0.as_str()),
-                client: &self.login.describe_client(),
-                outcome,
-                reason: None,
-                kind: Kind::Script {
-                    action,
-                    script: &script,
-                },
-            });
-        }
-        result
-    }
-
     async fn check(&mut self, source: &[u8]) -> Result<(), Status> {
         let (account, _) = self.user.as_ref().expect("only a user manages scripts");
         let turn = self.settings.turns.take(account).await?;
@@ -394,9 +363,11 @@ impl<T: Transport, S: MailService, L: Login> Session<T, S, L> {
             operation,
             watch: None,
         };
-        let reply = match is_change {
-            true => self.service.call_for(request, &mut self.connection).await,
-            false => self.service.call(request).await,
+        let reply = match request.operation {
+            Operation::Change(Change::EditScripts(_)) => {
+                self.service.call_for(request, &mut self.connection).await
+            }
+            _ => self.service.call(request).await,
         };
         Ok(reply?.answer)
     }

@@ -19,6 +19,7 @@ fn intake(
 ) -> Intake<Service> {
     let target = |number| Target {
         may_be_redirected: false,
+        shares_with: None,
         incarnation: None,
         account: user(number),
         folder: INBOX.into(),

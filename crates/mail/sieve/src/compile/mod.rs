@@ -272,7 +272,7 @@ impl Compiler {
             "redirect" => {
                 let (copies, address) = (self.switch(given, COPY)?, given.string()?);
                 self.check_address(given, &address)?;
-                self.needs.body = true;
+                (self.needs.body, self.needs.redirects) = (true, true);
                 Command::Redirect { address, copies }
             }
             "reject" | "ereject" => Command::Reject(given.string()?),

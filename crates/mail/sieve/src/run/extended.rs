@@ -30,8 +30,15 @@ pub struct Tracked {
 impl<'a> Run<'a> {
     /// They hold in a personal script, and in all that it includes.
     pub(super) fn personal_names(&self) -> Option<crate::PersonalNames<'a>> {
-        let is_personal = |it: &&ScriptName| matches!(it, ScriptName::Personal(_));
-        (self.message.personal_names).filter(|_| self.running.iter().any(is_personal))
+        self.message
+            .personal_names
+            .filter(|_| self.is_in_personal())
+    }
+
+    pub(super) fn is_in_personal(&self) -> bool {
+        self.running
+            .iter()
+            .any(|it| matches!(it, ScriptName::Personal(_)))
     }
 
     pub(super) fn include(

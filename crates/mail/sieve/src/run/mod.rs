@@ -52,6 +52,24 @@ pub struct Outcome {
     pub possible_aliases: Vec<String>,
     /// What `duplicate` has asked for. The outcome holds only if [`Message::duplicates`] was right about each.
     pub tracked: Vec<Tracked>,
+    /// What was asked for while no included personal script was running.
+    pub outside_personal: Sendings,
+}
+
+/// Some of an outcome's redirects, notifications and response.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Sendings {
+    pub redirected_to: Vec<String>,
+    pub has_response: bool,
+    notified: Vec<String>,
+}
+
+impl Sendings {
+    pub fn notifies(&self, address: &str) -> bool {
+        self.notified
+            .iter()
+            .any(|it| it.eq_ignore_ascii_case(address))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -296,9 +314,18 @@ impl Run<'_> {
     fn redirect(&mut self, address: &str) -> Result<(), Problem> {
         let address = mailbox(&self.expand(address)?)
             .ok_or_else(|| Problem::invalid("redirect: this is no address"))?;
-        if self.outcome.redirects.contains(&address) {
-            return Ok(());
+        if !self.outcome.redirects.contains(&address) {
+            self.redirect_anew(address.clone())?;
         }
+        let is_outer = !self.is_in_personal() && self.outcome.redirects.contains(&address);
+        let outer = &mut self.outcome.outside_personal.redirected_to;
+        if is_outer && !outer.contains(&address) {
+            outer.push(address);
+        }
+        Ok(())
+    }
+
+    fn redirect_anew(&mut self, address: String) -> Result<(), Problem> {
         self.fuel.spend(Fuel::STEP * self.fields.len())?;
         let named = |name| self.fields.iter().filter(move |it| it.is(name));
         let mut deliveries = Vec::new();
@@ -356,6 +383,8 @@ impl Run<'_> {
         self.fuel.spend(Fuel::STEP * alias_bytes)?;
         self.outcome.response =
             vacation.respond(self.message, &mut self.outcome.possible_aliases)?;
+        self.outcome.outside_personal.has_response =
+            self.outcome.response.is_some() && !self.is_in_personal();
         Ok(())
     }
 

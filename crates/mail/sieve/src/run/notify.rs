@@ -16,12 +16,19 @@ impl Run<'_> {
         };
         let header_bytes: usize = self.fields.iter().map(|it| it.raw.len()).sum();
         (self.fuel).spend(Fuel::STEP * (header_bytes + 4 * notify.method.len()))?;
-        let outcome = &mut self.outcome;
+        let (is_in_personal, outcome) = (self.is_in_personal(), &mut self.outcome);
         let wanted = notify.notifications(self.message).unwrap_or_else(|why| {
             outcome.unsent_notification = Some(why);
             Vec::new()
         });
         for notification in wanted {
+            let outer = &mut outcome.outside_personal;
+            if !is_in_personal
+                && outer.notified.len() < MAX_NOTIFICATIONS
+                && !outer.notifies(&notification.to)
+            {
+                outer.notified.push(notification.to.clone());
+            }
             let known = &mut outcome.notifications;
             match known.len() {
                 _ if (known.iter()).any(|it| it.to.eq_ignore_ascii_case(&notification.to)) => {}

@@ -248,6 +248,7 @@ async fn so_it_does_if_those_were_nearly_as_high_as_its_own_but_only_once() {
             may_delete: false,
             is_vouched_for: false,
             renumbers_high_validities: false,
+            asks_pop3: false,
             first_modseq: ModSeq(first_modseq),
             progress,
         };

@@ -196,6 +196,7 @@ async fn pass_with(source: &mut impl Source, target: &Store, may_delete: bool) -
         may_delete,
         is_vouched_for: false,
         renumbers_high_validities: false,
+        asks_pop3: false,
         first_modseq: ModSeq(1 << 40),
         progress: &Progress::default(),
     };

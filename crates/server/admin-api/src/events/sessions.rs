@@ -16,11 +16,11 @@ impl Events {
             .await
     }
 
-    /// How many sessions were ended, and the nodes that did not answer.
-    pub(crate) async fn kick(&self, of: SessionsOf) -> (u64, Vec<NodeId>) {
+    /// The sessions that were ended, and the nodes that did not answer.
+    pub(crate) async fn kick(&self, of: SessionsOf) -> (Vec<Session>, Vec<NodeId>) {
         let nodes = self.host.node().nodes();
-        let (counts, unanswered) =
-            (self.ask_each::<u64>(&nodes, Question::Kick(of), ANSWER_TIMEOUT)).await;
-        (counts.iter().map(|it| it.1).sum(), unanswered)
+        let (ended, unanswered) =
+            (self.ask_each::<Vec<Session>>(&nodes, Question::Kick(of), ANSWER_TIMEOUT)).await;
+        (ended.into_iter().flat_map(|it| it.1).collect(), unanswered)
     }
 }

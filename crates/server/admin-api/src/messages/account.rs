@@ -80,7 +80,9 @@ impl<'a> AccountSearch<'a> {
     /// It ends only after a search that has met every copy, and has found nothing left to do.
     async fn run_rounds(&mut self, mut lead: Lead, action: Action) -> Result<(), Failure> {
         for _ in 0..MAX_ROUNDS {
-            let is_whole = self.search(lead.clone()).await?;
+            let fenced = self.database();
+            self.notes.fence(fenced).await?;
+            let is_whole = self.search(lead.clone()).await? && self.database() == fenced;
             // The search has told where the account is. A growth may have moved it since the last round.
             self.notes.begin(self.database()).await?;
             let has_tried = match action {

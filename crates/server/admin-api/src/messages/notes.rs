@@ -9,7 +9,7 @@ use std::sync::Arc;
 use candor_cluster::{EVERY_ACCOUNT, Safeguard, SafeguardNote};
 use candor_disk::DatabaseId;
 use candor_host::SavedOrder;
-use candor_mail::{CommitPoint, MessageKey, Refusal};
+use candor_mail::{Change, CommitPoint, MessageKey, Operation, Refusal, WithdrawalChange};
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -21,13 +21,15 @@ const DATABASES_AT_ONCE: usize = 64;
 
 /// It holds `None` for a reinstatement, which need not be saved first.
 type Begun = Arc<OnceCell<Option<SavedOrder>>>;
+type Fence = Arc<OnceCell<Result<(), Refusal>>>;
 
-/// The notes of one request.
+/// The notes and fences of one request.
 pub(super) struct Notes<'a> {
     admin: &'a Admin,
     order: Safeguard,
     action: Action,
     begun: Mutex<BTreeMap<DatabaseId, Begun>>,
+    fences: Mutex<BTreeMap<DatabaseId, Fence>>,
 }
 
 impl<'a> Notes<'a> {
@@ -37,7 +39,26 @@ impl<'a> Notes<'a> {
             order: Safeguard::Withdrawal(key.to_string()),
             action,
             begun: Mutex::default(),
+            fences: Mutex::default(),
         }
+    }
+
+    /// Before that database is searched. What an interrupted order has sent there can then no longer undo this one.
+    pub async fn fence(&self, database: DatabaseId) -> Result<(), Refusal> {
+        if self.action == Action::Find {
+            return Ok(());
+        }
+        let set = async || {
+            let change = Operation::Change(Change::Withdrawal(WithdrawalChange::Fence.into()));
+            self.admin
+                .host()
+                .calls()
+                .ask_database(database, change)
+                .await
+                .map(drop)
+        };
+        let fence = self.fences.lock().entry(database).or_default().clone();
+        fence.get_or_init(set).await.clone()
     }
 
     /// Before anything is changed in that database.

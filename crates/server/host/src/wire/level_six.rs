@@ -16,7 +16,7 @@ impl Frame {
             return Some(self);
         }
         self.edit_change(|change| match change {
-            Change::Deliver(it) => Change::DeliverAtLevelSix(it.map_site_sendings(drop).into()),
+            Change::Deliver(it) => Change::DeliverAtLevelSix(it.map_origins(drop).into()),
             other => other,
         });
         Some(match self {
@@ -41,7 +41,7 @@ impl Frame {
     pub(super) fn into_current(mut self) -> Self {
         self.edit_change(|change| match change {
             Change::DeliverAtLevelSix(it) => {
-                Change::Deliver(it.map_site_sendings(|()| Vec::new()).into())
+                Change::Deliver(it.map_origins(|()| Default::default()).into())
             }
             other => other,
         });

@@ -340,6 +340,7 @@ async fn put_back(
 ) -> Result<Result<(), Refusal>, OperationError> {
     let target = Target {
         may_be_redirected: false,
+        shares_with: None,
         account: user.clone(),
         incarnation: None,
         folder: folder.to_owned(),

@@ -30,6 +30,12 @@ const MAX_EXTRACT_BYTES: usize = 512 << 10;
 const QUIET_BEFORE_SYNC: Duration = Duration::from_millis(200);
 const MAX_UNSYNCED_TIME: Duration = Duration::from_secs(5);
 const PAUSE_AFTER_ERROR: Duration = Duration::from_secs(2);
+/// A quote within a value is escaped, so these can only be fields.
+const MARKS_OF_STAFF: [&[u8]; 3] = [
+    br#","master":""#,
+    br#","protocol":"withdrawal""#,
+    br#","protocol":"reinstatement""#,
+];
 
 pub struct EventHistory {
     queue: Arc<Queue>,
@@ -51,7 +57,7 @@ pub struct Search {
     pub before: Option<String>,
     pub contains: Option<String>,
     pub limit: usize,
-    /// A token's name and domain. The events of other tokens and of master users are left out.
+    /// A token's name and domain. The events of other tokens, of master users and of withdrawals are left out.
     #[serde(default)]
     pub only_token: Option<(String, String)>,
 }
@@ -158,7 +164,7 @@ impl EventHistory {
             let has = |field: &[u8]| memchr::memmem::find(line.text, field).is_some();
             token.as_ref().is_none_or(|own| match line.event {
                 b"admin" => has(own),
-                _ => !has(br#","master":""#),
+                _ => !MARKS_OF_STAFF.into_iter().any(has),
             })
         };
         let is_wanted = |line: &Line| {

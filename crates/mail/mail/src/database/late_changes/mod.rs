@@ -19,6 +19,9 @@
 //! A busy account must not be able to keep the operator out. So its access counts as a mailbox of
 //! its own, and the hold for its deletion displaces any other, and stops a long change too.
 //!
+//! An order to withdraw or reinstate a message writes nothing in an account that is as it should be.
+//! So it begins with a *fence*, which overtakes the changes of all earlier orders in the database.
+//!
 //! Nothing here is stored. A position of another epoch is always overtaken.
 
 #[cfg(test)]
@@ -31,7 +34,9 @@ use candor_replica::NodeId;
 use candor_store::sabotage::Sabotage;
 use candor_store::{Epoch, JobId, Position};
 
-use crate::{AccountKey, Call, CallId, Change, HoldId, Operation, Refusal, Reply};
+use crate::{
+    AccountKey, Call, CallId, Change, HoldId, Operation, Refusal, Reply, WithdrawalChange,
+};
 
 /// The longest that a silent sender delays its mailbox's changes. It must exceed a round trip.
 const HOLD_TIMEOUT: Duration = Duration::from_secs(1);
@@ -54,6 +59,8 @@ pub(super) struct LateChanges {
     start: Position,
     /// For each slot, the end of the last record that changed one of its mailboxes.
     last_change: Vec<Position>,
+    /// The end of the last fence's record.
+    last_fence: Position,
     holds: BTreeMap<AccountKey, Hold>,
     last_hold: HoldId,
     /// Jobs whose hold has ended, in the order in which they should run.
@@ -96,6 +103,7 @@ impl LateChanges {
         *self = Self {
             epoch,
             start,
+            last_fence: start,
             last_hold: self.last_hold,
             ..Self::default()
         }
@@ -118,6 +126,7 @@ impl LateChanges {
             None if change.is_destructive() => {
                 run_if(seen.position >= self.last_change_of(account))
             }
+            None if heeds_fences(change) => run_if(seen.position >= self.last_fence),
             None => Turn::Run,
             Some(hold) if hold.members.contains(&call.id.into()) => {
                 run_if(call.id.hold == Some(hold.id))
@@ -175,6 +184,15 @@ impl LateChanges {
     pub fn note_record(&mut self, call: &Call, end: Position) {
         match &call.request.operation {
             Operation::Change(change) if change.is_about_upload() => {}
+            Operation::Change(Change::Withdrawal(it))
+                if matches!(**it, WithdrawalChange::Fence) =>
+            {
+                self.last_fence = end;
+                // A member that has confirmed may be on its way.
+                for account in Vec::from_iter(self.holds.keys().copied()) {
+                    self.end_hold(account);
+                }
+            }
             Operation::Change(
                 Change::CreateAccounts(accounts) | Change::CreateAccountsWith(accounts, _),
             ) => {
@@ -262,7 +280,7 @@ impl LateChanges {
     }
 
     pub fn note_change_of_all(&mut self, end: Position) {
-        self.last_change = vec![end; SLOTS];
+        (self.last_change, self.last_fence) = (vec![end; SLOTS], end);
     }
 
     fn note_change(&mut self, account: AccountKey, end: Position) {
@@ -294,6 +312,11 @@ impl LateChanges {
             self.released.extend(hold.waiting_to_destroy);
         }
     }
+}
+
+fn heeds_fences(change: &Change) -> bool {
+    use WithdrawalChange::{Reinstate, Withdraw};
+    matches!(change, Change::Withdrawal(it) if matches!(**it, Withdraw { .. } | Reinstate { .. }))
 }
 
 /// What the call can overwrite: the account's mailbox, or only its access.

@@ -225,3 +225,35 @@ fn a_retry_that_was_sent_before_a_hold_does_not_count_as_its_confirmation() {
     trio.send(retry).unwrap_err();
     assert_eq!(work(&mut trio).deleted, 0);
 }
+
+#[test]
+fn a_fence_overtakes_an_earlier_orders_withdrawal_even_if_that_was_confirmed() {
+    use crate::tests::withdrawals::{change, key, letter};
+    let fence = |trio: &mut Trio| {
+        trio.change("anyone@invalid", change(WithdrawalChange::Fence))
+            .unwrap()
+    };
+    for fences in 1..=2 {
+        let (mut trio, _) = with_a_folder();
+        trio.change(ANN, letter(1, 10)).unwrap();
+        let inbox = |trio: &mut Trio| match trio.ask(ANN, Query::Folder { name: INBOX.into() }) {
+            Ok(Answer::Folder(folder)) => folder,
+            other => panic!("{other:?}"),
+        };
+        let (key, folder, uids) = (key(1), inbox(&mut trio).id, vec![Uid(1)]);
+        let mut late = prepare(
+            &mut trio,
+            change(WithdrawalChange::Withdraw { key, folder, uids }),
+        );
+        for _ in 0..fences {
+            fence(&mut trio);
+            let Err(Refusal::Overtaken(seen, hold)) = trio.send(late.clone()) else {
+                panic!("it was not sent back");
+            };
+            assert_eq!(inbox(&mut trio).messages, 1);
+            (late.id.seen, late.id.hold) = (seen, Some(hold));
+        }
+        trio.send(late).unwrap();
+        assert_eq!(inbox(&mut trio).messages, 0);
+    }
+}

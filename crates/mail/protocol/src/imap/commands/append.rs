@@ -25,6 +25,7 @@ pub async fn append(
     let message = command.first;
     let target = Target {
         may_be_redirected: false,
+        shares_with: None,
         account: user.account.clone(),
         incarnation: Some(user.incarnation),
         folder: stored_name(&command.folder, &connection.out)?,

@@ -1,9 +1,8 @@
 //! IMAP's two ways of writing a date.
 
 use candor_mail::InternalDate;
-use jiff::Timestamp;
+use jiff::SignedDuration;
 use jiff::civil::{Date, DateTime};
-use jiff::tz::Offset;
 
 use super::cursor::Cursor;
 use super::{Malformed, Parsed};
@@ -12,6 +11,7 @@ const MONTHS: [&str; 12] = [
     "Jan", "Feb", "Mar", "Apr", "May", "Jun", "Jul", "Aug", "Sep", "Oct", "Nov", "Dec",
 ];
 const SECONDS_A_DAY: i64 = 24 * 60 * 60;
+const START_OF_1970: DateTime = DateTime::constant(1970, 1, 1, 0, 0, 0, 0);
 const BAD_DATE: Malformed = Malformed("A date looks like 17-Jul-1996");
 const BAD_DATE_TIME: Malformed = Malformed("A time looks like \"17-Jul-1996 02:44:25 -0700\"");
 
@@ -36,8 +36,7 @@ fn local_seconds(date: InternalDate) -> i64 {
 }
 
 fn seconds_since_1970(time: DateTime) -> i64 {
-    time.duration_since(DateTime::constant(1970, 1, 1, 0, 0, 0, 0))
-        .as_secs()
+    time.duration_since(START_OF_1970).as_secs()
 }
 
 pub(super) fn day(cursor: &mut Cursor) -> Parsed<Day> {
@@ -83,8 +82,8 @@ fn date(cursor: &mut Cursor) -> Option<Date> {
 
 /// Without the quotes.
 pub fn spell(date: InternalDate) -> String {
-    let instant = Timestamp::from_second(local_seconds(date)).unwrap_or(Timestamp::MAX);
-    let time = Offset::UTC.to_datetime(instant);
+    // A `Timestamp` would end a day before the year 9999 does.
+    let time = START_OF_1970.saturating_add(SignedDuration::from_secs(local_seconds(date)));
     let zone = date.zone_minutes.unsigned_abs();
     format!(
         "{:02}-{}-{:04} {:02}:{:02}:{:02} {}{:02}{:02}",
@@ -98,4 +97,20 @@ pub fn spell(date: InternalDate) -> String {
         zone / 60,
         zone % 60,
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_first_and_last_times_are_spelled_as_they_were_given() {
+        for text in [
+            "31-Dec-9999 23:59:59 +0000",
+            "31-Dec-9999 23:59:59 -2359",
+            "01-Jan-0000 00:00:00 +2359",
+        ] {
+            assert_eq!(spell(parse(text.as_bytes()).unwrap()), text);
+        }
+    }
 }

@@ -19,14 +19,19 @@ use crate::filter::{self, Verdict};
 /// Of one change, beside its first wish.
 const MAX_WISH_BYTES: usize = 256 << 10;
 
-/// The copies that were saved for one address.
-pub(crate) type Filed = Result<Vec<Place>, Refusal>;
+pub(crate) type Filed = Result<Copies, Refusal>;
+
+/// What was saved for one address.
+#[derive(Clone, Default)]
+pub(crate) struct Copies {
+    pub places: Vec<Place>,
+    /// The target whose trace fields they have.
+    pub carrier: Option<usize>,
+}
 
 /// What is to be done for each target.
 pub(crate) struct Orders<'a> {
     pub verdicts: &'a [Result<Verdict, Refusal>],
-    /// Targets with the same number share their copies.
-    pub groups: &'a [usize],
 }
 
 /// The change for one group, as it is gathered.
@@ -65,7 +70,10 @@ impl Gathered {
         };
         let result = |(wish, &choice): (&Wish, &Choice)| match choice.refusal() {
             Some(refusal) => Err(refusal),
-            None => Ok(wish.filings_for(choice).into_iter().map(place).collect()),
+            None => Ok(Copies {
+                places: wish.filings_for(choice).into_iter().map(place).collect(),
+                carrier: self.carrier.filter(|_| wish.needs_message()),
+            }),
         };
         let chosen = self.delivery.wishes.iter().zip(&delivered.choices);
         chosen.map(result).collect()
@@ -80,8 +88,13 @@ impl<S: MailService> Deliveries<S> {
         piece_bytes: usize,
         message_for: impl Fn(&Progress, u64) -> NewMessage,
     ) -> Vec<Filed> {
-        let mut results = vec![Ok(Vec::new()); self.list.len()];
+        let mut results = vec![Ok(Copies::default()); self.list.len()];
         let groups = self.gather(orders, &mut results);
+        for carrier in groups.values().filter_map(|it| it.carrier) {
+            if let Some(first) = self.list[carrier].target.shares_with {
+                self.list[carrier].upload = self.list[first].upload.take();
+            }
+        }
         // The ids that `duplicate` has seen go with their account's last change, and only if all its
         // other addresses have been served. One that is put off would pass for a duplicate next time.
         let mut seen = self.seen_by_last_group(orders);
@@ -129,11 +142,15 @@ impl<S: MailService> Deliveries<S> {
         results
     }
 
+    fn group_of(&self, place: usize) -> usize {
+        self.list[place].target.shares_with.unwrap_or(place)
+    }
+
     /// Targets that need no change, or cannot be part of one, get their results here.
     fn gather(&self, orders: &Orders, results: &mut [Filed]) -> BTreeMap<usize, Gathered> {
         let mut groups = BTreeMap::<_, Gathered>::new();
         for (place, verdict) in orders.verdicts.iter().enumerate() {
-            let group = groups.entry(orders.groups[place]).or_default();
+            let group = groups.entry(self.group_of(place)).or_default();
             let wish = verdict.as_ref().map(|it| &it.wish);
             match (wish, &self.list[place].outcome) {
                 (Err(refusal), _) => results[place] = Err(refusal.clone()),
@@ -161,7 +178,7 @@ impl<S: MailService> Deliveries<S> {
             let (last, seen) = accounts
                 .entry(&self.list[place].target.account)
                 .or_default();
-            *last = orders.groups[place];
+            *last = self.group_of(place);
             for note in verdict
                 .iter()
                 .flat_map(|it| &it.remarks)

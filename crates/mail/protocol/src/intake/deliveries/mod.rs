@@ -14,7 +14,7 @@ use tokio::task::JoinHandle;
 use super::uploading::Parcel;
 use super::{Saved, Target};
 use crate::MailService;
-pub(crate) use filing::{Filed, Orders};
+pub(crate) use filing::{Copies, Filed, Orders};
 
 const MAX_CALLS_AT_ONCE: usize = 64;
 /// A call to another node may copy its piece, so fewer large ones go at once.
@@ -144,6 +144,11 @@ impl<S: MailService> Deliveries<S> {
         let (service, offset) = (&self.service, self.uploaded_bytes);
         let upload = |it| Progress::upload(it, service, offset, parcel, result.clone());
         for_each_under_way(&mut self.list, parcel.piece.len(), upload).await;
+        for place in 0..self.list.len() {
+            if let Some(first) = self.list[place].target.shares_with {
+                self.list[place].outcome = self.list[first].outcome.clone();
+            }
+        }
         self.uploaded_bytes += parcel.piece.len() as u64;
     }
 
@@ -236,6 +241,9 @@ impl Progress {
         parcel: &Parcel,
         result: Option<Result<Reply, Refusal>>,
     ) {
+        if self.target.shares_with.is_some() {
+            return;
+        }
         let sent = async {
             let upload = self.upload.map_or_else(new_upload_id, Ok)?;
             if self.upload.replace(upload).is_none() {

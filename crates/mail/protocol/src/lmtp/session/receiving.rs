@@ -121,7 +121,8 @@ impl<T: Transport, S: MailService> Session<T, S> {
             fate.record(ids[place], &recipients[place], &arrival);
         }
         for &place in &transaction.accepted {
-            self.connection.put_line(&fates[place].reply(ids[place]));
+            let id = ids[fates[place].carrier().unwrap_or(place)];
+            self.connection.put_line(&fates[place].reply(id));
         }
         // These don't wait behind later commands: a client that misses them delivers twice.
         self.connection.flush().await?;
@@ -201,7 +202,13 @@ impl<T: Transport, S: MailService> Session<T, S> {
             tls: self.connection.tls(),
             date: candor_mime::format_date(unix_seconds),
         };
-        let target = |(recipient, &id): (&Recipient, &EventId)| Target {
+        let recipients = &transaction.recipients;
+        let groups = match recipients.iter().all(|it| it.scripts.is_empty()) {
+            true => Vec::new(),
+            false => filing::groups(recipients),
+        };
+        let target = |(place, (recipient, &id)): (usize, (&Recipient, &EventId))| Target {
+            shares_with: groups.get(place).copied().filter(|&first| first != place),
             account: recipient.account.clone(),
             incarnation: recipient.incarnation,
             folder: recipient.folder.clone(),
@@ -214,8 +221,6 @@ impl<T: Transport, S: MailService> Session<T, S> {
             watch: None,
             may_be_redirected: recipient.scripts.iter().any(|it| it.needs.body),
         };
-        iter::zip(&transaction.recipients, ids)
-            .map(target)
-            .collect()
+        iter::zip(recipients, ids).enumerate().map(target).collect()
     }
 }
