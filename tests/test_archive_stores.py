@@ -1,6 +1,7 @@
 """The archive on stores that refuse some requests or lack some calls, and beside other programs' entries."""
 
 import os
+import time
 from pathlib import Path
 
 from harness.archive import ArchiveCase
@@ -119,3 +120,24 @@ class InABucket(Stores):
         self.assertIn("keeps losing", self.cluster.command("archive flush").stderr)
         self.archive.loses = None
         self.assert_restores()
+
+
+class NewUploader(ArchiveCase):
+    place = FaultyBucket
+
+    def test_its_lag_counts_from_what_the_last_one_uploaded_while_the_store_is_away(self):
+        self.start(databases=1, users=2).wait_healthy()
+        self.deliver(self.users())
+        time.sleep(3)
+        began = time.monotonic()
+        self.deliver(self.users())
+        self.flush()
+        # The other copies hear of an upload within 5 s.
+        time.sleep(6)
+        self.archive.lacks = lambda *_: True
+        other = self.cluster.others(self.cluster.node(self.cluster.databases()[0]["active"]))[0]
+        self.cluster.switch_over(0, other)
+        wait_until(lambda: self.archive.faults, "a refusal")
+        for _ in range(10):
+            lag_ms = other.admin("GET", "/v1/overview")["archive"]["lag_ms"]
+            self.assertLess(lag_ms / 1000, time.monotonic() - began)

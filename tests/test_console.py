@@ -46,6 +46,8 @@ class Console(Watching, ClusterCase):
         self.browser.click(f"[data-node='{node.id}']")
         self.see("#node", "in-use")
         self.browser.save_screenshot("fleet")
+        self.browser.run("document.getElementById('problems').style.maxHeight = '1px'")
+        self.see("#problems-note", "Scroll it for the rest")
         node.kill()
         self.see("#verdict", "Out of date")
 
@@ -156,6 +158,12 @@ class LyingDisks(Watching, LyingCase):
         first_page = self.browser.text("#incident-list")
         self.browser.click("#older")
         wait_until(lambda: self.browser.text("#incident-list") != first_page, "the next page")
+        self.see("#incident-list", "This is page 2")
+        self.browser.click("[href='#fleet']")
+        self.see("#facts", "online")
+        self.browser.click("[href='#incidents']")
+        wait_until(lambda: "page 2." not in self.browser.text("#incident-list"), "the first page again")
+        self.see("#incident-list", "The list goes on")
         self.check_history()
 
     def test_a_quarantine_names_its_mailbox_until_it_lifts(self):

@@ -230,6 +230,24 @@ class Work(DomainCase):
         self.assertEqual(self.as_holder(token, "user list").stdout, "ann@bücher.test\n")
 
 
+class Staff(DomainCase):
+    def test_neither_a_kick_nor_the_history_tells_of_their_work(self):
+        self.begin(databases=1)
+        restart(self.node, f'[auth]\nmaster_users = ["{RIVAL}"]')
+        self.cluster.wait_healthy()
+        token, sessions = self.token("helpdesk"), [self.node.imap(it) for it in (ANN, f"{ANN}*{RIVAL}")]
+        self.assertIn("ended 1 session ", self.as_holder(token, "user kick", ANN).stdout)
+        self.assertIn(b"BYE", sessions[0].line())
+
+        self.node.lmtp().deliver(ANN, b"Message-ID: <bad@client.test>\r\n\r\n")
+        done = json.loads(self.order("message withdraw", "--message-id", "bad@client.test", "--json"))
+        self.order("message reinstate", done["order"])
+        self.assertRegex(self.order("user history", ANN), "(?s)reinstatement.*withdrawal")
+        seen = self.as_holder(token, "user history", ANN).stdout
+        self.assertIn("delivery", seen)
+        self.assertNotRegex(seen, "reinstatement|withdrawal")
+
+
 class Console(Watching, DomainCase):
     def test_it_offers_only_the_account_page(self):
         self.begin(databases=1)

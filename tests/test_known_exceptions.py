@@ -120,22 +120,3 @@ class SlowProxyAndAFetch(ClusterCase):
     @unittest.expectedFailure
     def test_a_fetch_that_a_proxy_held_back_marks_no_mail_as_read(self):
         self.assertNotIn("\\Seen", self.flags)
-
-
-class HalfClosedScript(ClusterCase):
-    def setUp(self):
-        super().setUp()
-        node = self.start(databases=1, users=1).living()
-        session = ManageSieve(node, USER)
-        session.ok('PUTSCRIPT "a"', "keep;")
-        # So that the end of the input is there with the command.
-        node.pause()
-        session.socket.sendall(b'SETACTIVE "a"\r\n')
-        session.socket.shutdown(socket.SHUT_WR)
-        node.resume()
-        self.response = session.response()
-
-    # Known issue: ManageSieve has no line with which to tell it from a client that has gone.
-    @unittest.expectedFailure
-    def test_a_sieve_client_that_closes_its_sending_half_can_make_changes(self):
-        self.assertRegex(self.response, "^OK")

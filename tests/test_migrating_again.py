@@ -1,10 +1,13 @@
 """An account that is added again and migrated from another source shows no old UID for other mail."""
 
 import os
+import threading
 
 from harness.accounts import AccountSteps, maildir
+from harness.archive import ArchiveCase
 from harness.case import ClusterCase
 from harness.cluster import address, candor
+from harness.faulty_bucket import FaultyBucket
 from harness.moving import Relay
 
 ANN = address(0)
@@ -142,3 +145,25 @@ class TwoSources(AccountSteps, ClusterCase):
             session.ok("DELETE Work")
             session.close()
         self.assertEqual(kept, [True, True, False])
+
+
+class CallUnderWay(AccountSteps, ArchiveCase):
+    place = FaultyBucket
+
+    def test_it_does_not_reach_the_next_holder_of_its_address(self) -> None:
+        self.start(databases=1, users=1).wait_healthy()
+        is_first, has_changed = threading.Lock(), threading.Event()
+
+        def change_hands(method: str, key: str, _: object) -> bool:
+            """A node notes a UIDVALIDITY between its look-up of the account and the call that begins the folder."""
+            if method == "PUT" and "validit" in key and is_first.acquire(blocking=False):
+                self.order("user delete", ANN)
+                self.add_account(ANN)
+                has_changed.set()
+            return False
+
+        self.archive.lacks = change_hands
+        self.cluster.command("migrate", ANN, "--from", maildir(self.folder / "source", 3_000_000_000, "private"))
+        self.assertTrue(has_changed.wait(60))
+        self.assertEqual(self.cluster.living().imap(ANN).status("INBOX")["MESSAGES"], 0)
+        self.assertLess(self.validity(ANN), 3_000_000_000)

@@ -153,6 +153,22 @@ class Uidls(test_migration_reports.Moving):
         self.assertEqual(self.migrate(dovecot, "--pop3-deleted-flag", "Popped"), (0, "identical"))
         self.assert_offers_what(dovecot, 1)
 
+    def test_a_pass_after_the_cut_over_that_brings_a_keyword_needs_the_option_again(self):
+        dovecot, option = self.source_with_keywords(), ("--pop3-deleted-flag", "Popped")
+        self.assertEqual(self.migrate(dovecot, *option, "--final"), (0, "identical"))
+        source = dovecot.imap(USER)
+        source.ok("APPEND INBOX", mail.message("plain"))
+        self.assertEqual(self.migrate(dovecot), (0, "identical"))
+        self.assert_offers_what(dovecot, 2)
+        source.ok("SELECT INBOX")
+        changes = [("APPEND INBOX (Popped)", mail.message("late")), ("UID STORE 3 +FLAGS (Popped)", None)]
+        for command, offered in zip(changes, (2, 1), strict=True):
+            source.ok(*command)
+            self.assertEqual(self.migrate(dovecot), (0, "identical"))
+            self.assert_pop3_waits()
+            self.cluster.command("user pop3", USER, *option).check_returncode()
+            self.assert_offers_what(dovecot, offered)
+
     def test_an_export_does_not_settle_what_nobody_has_said(self):
         dovecot = self.source_with_keywords()
         self.migrate(dovecot, "--pop3-deleted-flag", "Popped")

@@ -9,7 +9,7 @@ from harness import mail
 from harness.clock import HOUR, Clock
 from harness.cluster import CANDOR, PASSWORD, address
 from harness.events import history, restart
-from harness.lmtp import LmtpError
+from harness.lmtp import LmtpError, stuffed
 from harness.pop3 import Pop3
 from harness.sieve import ManageSieve, Relay
 from harness.system import connect, wait_until
@@ -150,6 +150,40 @@ class Scripts(StolenCase):
         self.relay.mood = "250"
         self.assertEqual([it[1] for it in self.await_relayed(1)], [JOURNAL])
         self.assertEqual(filed(self.cluster.living().imap(USER)), [("INBOX", "1", ""), ("INBOX", NOTICE, "")])
+
+    def test_a_delivery_whose_rcpt_came_before_the_order_is_put_off(self):
+        script = 'require "reject"; if header "X-Number" "0" { discard; } elsif header "X-Number" "1" { reject "No"; }'
+        self.begin(script + f'else {{ redirect "{THIEF}"; }}')
+        for orders in (["user suspend", "user resume"], ["user script off"]):
+            senders = [self.node.lmtp() for _ in range(3)]
+            for sender in senders:
+                sender.begin(USER)
+            for verb in orders:
+                self.run_well(verb, USER)
+            for number, sender in enumerate(senders):
+                sender.send(stuffed(numbered(number)))
+            self.assertEqual([it.reply()[0] for it in senders], [451] * 3)
+        self.assertEqual([self.codes(numbered(it)) for it in range(3)], [[250]] * 3)
+        self.assertEqual(filed(self.node.imap(USER)), [("INBOX", it, "") for it in "012"])
+        self.await_relayed(0)
+
+    def test_a_site_that_includes_the_accounts_script_keeps_its_own_mail(self):
+        site = 'require ["copy", "include", "enotify"]; include :personal "main";'
+        site += f'redirect :copy "{JOURNAL}"; notify "mailto:{JOURNAL}";'
+        script = f'require ["copy", "enotify", "vacation"]; redirect :copy "{THIEF}"; redirect :copy "{JOURNAL}";'
+        self.start_with(1, site=site, has_relay=True, databases=1)
+        ManageSieve(self.node, USER).ok('PUTSCRIPT "main"', script + f'notify "mailto:{THIEF}"; vacation "Away";')
+        self.relay.mood = "450"
+        self.assertEqual(self.codes(f"To: {USER}\r\n".encode() + numbered(1)), [250])
+        self.assertEqual(len(self.scripts()["outbox"]), 5)
+        wait_until(lambda: self.tries() >= 5, "the first tries")
+        self.run_well("user suspend", USER)
+        self.relay.mood = "250"
+        self.assertEqual(self.codes(numbered(2)), [250])
+        wait_until(lambda: not self.scripts()["outbox"], "the outbox to empty")
+        self.assertEqual([it[1] for it in self.relay.taken], [JOURNAL] * 4)
+        self.run_well("user resume", USER)
+        self.assertEqual(filed(self.node.imap(USER)), [("INBOX", it, "") for it in ("1", "2", NOTICE)])
 
     def test_switching_it_off_keeps_it_stored_and_empties_the_outbox_at_once(self):
         script = f'# \x1b[2J\r\nredirect "{THIEF}";'

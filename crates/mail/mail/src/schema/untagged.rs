@@ -234,7 +234,7 @@ layouts! {
         last_stored: StoredId(from.take()?),
         has_long_change: from.take()?,
         last_login_day: 0, folder_skips: 0, timeline: Epoch(0), numbering: None,
-        folder_limit: None, reserved_folder: None,
+        folder_limit: None, reserved_folder: None, script_edits: 0,
     };
     Named = |from| Self::new(FolderId(from.take()?), Uses(from.take()?), 0);
     FolderState = |from| Self {

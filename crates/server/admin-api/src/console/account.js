@@ -2,6 +2,12 @@
 
 import { aside, element, fact, missing, moment, number, size, table, warning } from "./view.js";
 
+const NO_MATCH =
+  "No event matches that search. Only deliveries record a Message-ID. " +
+  "For a message that an app has saved or a migration has brought, search for its folder's name.";
+/** A mailbox has little room left with less than a tenth of its quota, or than a usual message. */
+const [LITTLE_ROOM_SHARE, LITTLE_ROOM_BYTES] = [0.1, 64 * 1024];
+
 /** @param {import("./api.js").User} user */
 export function account(user) {
   const place = [fact("Account", user.address), fact("Database", user.database)];
@@ -34,9 +40,8 @@ export function matches({ users, next, unreached_databases }) {
 export function restrictions(user, lost, isHeld) {
   const entry = lost?.mailboxes.find((it) => it.address === (user.first_address ?? user.address));
   const isListWhole = lost && lost.mailboxes.length >= lost.mailbox_count;
-  const isFull = typeof user.bytes === "number" && user.quota_bytes !== null && user.bytes >= user.quota_bytes;
   return [
-    isFull && warning("It has used up its quota, so new mail for it is refused."),
+    lackOfRoom(user),
     entry && warning(`It is in quarantine: ${entry.reason}`),
     !entry && !isListWhole && warning("Whether it is in quarantine is not known. See `candor status`."),
     isHeld && warning("It is under a legal hold."),
@@ -44,11 +49,23 @@ export function restrictions(user, lost, isHeld) {
 }
 
 /**
+ * Mail that does not fit is refused, so a mailbox can bounce everything and stay below its quota.
+ * @param {import("./api.js").User} user
+ */
+function lackOfRoom({ bytes, quota_bytes }) {
+  if (typeof bytes !== "number" || quota_bytes === null) return false;
+  const room = quota_bytes - bytes;
+  if (room <= 0) return warning("It has used up its quota, so new mail for it is refused.");
+  const isLittle = room < Math.max(quota_bytes * LITTLE_ROOM_SHARE, LITTLE_ROOM_BYTES);
+  return isLittle && warning(`Only ${size(room)} of its quota is free, so longer mail for it is refused.`);
+}
+
+/**
  * @param {import("./api.js").AccountHistory} found
  * @param {boolean} isSearch
  */
 export function history({ events, more, unanswered, name_unresolved, garbled, dropped }, isSearch) {
-  const none = isSearch ? "No event matches that search." : "No events are on record.";
+  const none = isSearch ? NO_MATCH : "No events are on record.";
   const heads = ["Time (UTC)", "Event", "Outcome", "Node", "Client", "Details"];
   return [
     element("h2", "", "History"),
@@ -62,12 +79,12 @@ export function history({ events, more, unanswered, name_unresolved, garbled, dr
 }
 
 /** @param {import("./api.js").AccountEvent} event */
-function row({ time, event, outcome, node, client, account: _, ...rest }) {
+function row({ time, event, outcome, node, client, doubt, account: _, ...rest }) {
   // `bdi` keeps a right-to-left name from reordering its neighbours.
   const details = Object.entries(rest).map(([name, value]) =>
     element("span", "detail", element("span", "faint", `${name} `), element("bdi", "", plain(value))),
   );
-  return [moment(time), event, outcome, node, client, element("div", "", ...details)];
+  return [moment(time), event, outcome, node, client, element("div", "", doubt && warning(doubt), ...details)];
 }
 
 /** @type {(value: unknown) => string} */

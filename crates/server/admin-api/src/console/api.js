@@ -35,7 +35,7 @@
  *   dropped: number}} Incidents
  * @typedef {{address: string, database: number, available: boolean, messages: ?number, bytes: ?number,
  *   suspended: ?boolean, has_active_script: ?boolean, quota_bytes: ?number, first_address?: string}} User
- * @typedef {{time: string, event: string, outcome: string, node: number, client?: string}
+ * @typedef {{time: string, event: string, outcome: string, node: number, client?: string, doubt?: string}
  *   & Record<string, unknown>} AccountEvent
  * @typedef {{events: AccountEvent[], more: boolean, unanswered: number[], name_unresolved: boolean,
  *   garbled: number, dropped: number}} AccountHistory
@@ -56,9 +56,11 @@ export const token = {
  * @returns {Promise<any>}
  */
 export async function ask(path) {
+  const used = sessionStorage.getItem(TOKEN_KEY);
+  // A look-up may go on after a sign-out.
+  if (used === null) throw new Error("signed out");
   const timeout = new AbortController();
   setTimeout(() => timeout.abort(new Error("the node does not answer")), TIMEOUT_MS);
-  const used = sessionStorage.getItem(TOKEN_KEY);
   const headers = { Authorization: `Bearer ${used}` };
   const answer = await fetch(`v1/${path}`, { headers, signal: timeout.signal, cache: "no-store" });
   if (answer.ok) return answer.json();

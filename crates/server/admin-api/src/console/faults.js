@@ -32,11 +32,14 @@ export function faults({ incidents, more, unanswered, garbled, dropped }, { node
   const isFiltered = Boolean(node || disk);
   const scope = unanswered.length > 0 ? " on the other nodes" : "";
   const none = isFiltered || skip > 0 ? `No further faults match${scope}.` : `No faults are on record${scope}.`;
-  const cut = `These are the newest ${ROWS_PER_DISK} of each disk. Name a node or a disk to see its older faults.`;
+  const cut = `The list has at most ${ROWS_PER_DISK} of each disk. Name a node or a disk to see its older faults.`;
+  const goesOn = `The list goes on under Older${isFiltered ? "" : ", where it may have other disks"}.`;
   return [
     missing(unanswered),
     garbled > 0 && warning(`The disks have garbled ${number(garbled)} lines of this record. Those faults are missing.`),
     dropped > 0 && warning(`The nodes could not record ${number(dropped)} faults.`),
+    skip > 0 && warning(`This is page ${skip / PAGE_ROWS + 1}. The newest ${number(skip)} faults are under Newer.`),
+    rows.length >= PAGE_ROWS && warning(goesOn),
     more && aside(isFiltered ? "There may be older faults." : cut),
     rows.length > 0 ? table(heads, rows) : garbled + dropped === 0 && aside(none),
   ];

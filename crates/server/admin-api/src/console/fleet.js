@@ -1,6 +1,6 @@
 // The fleet's page.
 
-import { aside, element, fact, missing, number, show, size, table } from "./view.js";
+import { aside, byId, element, fact, missing, number, show, size, table } from "./view.js";
 
 /** @typedef {import("./api.js").Overview} Overview */
 /** @typedef {import("./api.js").Member} Member */
@@ -17,6 +17,8 @@ export function showOverview(fleet) {
   document.title = `Candor: ${fleet.verdict}`;
   show("verdict", element("h1", `marked ${fleet.verdict}`, fleet.headline));
   show("problems", ...problems, unlisted > 0 && aside(`And ${number(unlisted)} more.`));
+  const isCut = byId("problems").scrollHeight > byId("problems").clientHeight;
+  show("problems-note", isCut && aside(`The list above has ${number(problems.length)} lines. Scroll it for the rest.`));
   show("facts", ...facts(fleet));
   show("moves", ...moves(fleet));
   showNodes(fleet);

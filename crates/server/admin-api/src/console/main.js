@@ -12,6 +12,7 @@ const OVERVIEW_EVERY_MS = 1000;
 /** For the requests that each ask all nodes. */
 const SURVEY_EVERY_MS = 5000;
 const MAX_MATCHES = 50;
+const MAX_EVENTS_A_REQUEST = "1000";
 /** A node answers for the overview within a second. */
 const OVERDUE_AFTER_MS = 3000;
 
@@ -164,27 +165,35 @@ function lookUp() {
   const others = user.then(() => undefined, search).catch(() => undefined);
   showAnswer("matches", others, (found) => (found?.users.length > 0 ? matches(found) : []), isWanted);
   loadRestrictions(path, isWanted);
-  showAnswer("history", findEvents(path, contains), (found) => history(found, Boolean(contains)), isWanted);
+  const events = findEvents(path, contains, isWanted);
+  showAnswer("history", events, (found) => history(found, Boolean(contains)), isWanted);
 }
 
 /**
  * A search for a Message-ID also finds what became of the message after its delivery.
- * @type {(path: string, contains: string) => Promise<import("./api.js").AccountHistory>}
+ * @type {(path: string, contains: string, isWanted: () => boolean) => Promise<import("./api.js").AccountHistory>}
  */
-async function findEvents(path, contains) {
+async function findEvents(path, contains, isWanted) {
   /** @type {(query: Record<string, string>) => Promise<import("./api.js").AccountHistory>} */
   const find = (query) => ask(`${path}/history?${new URLSearchParams(query)}`);
+  const findAll = async (/** @type {Record<string, string>} */ query) => {
+    const pages = [await find({ ...query, limit: MAX_EVENTS_A_REQUEST })];
+    for (let [last] = pages; last.more && last.events.length > 0 && isWanted(); pages.push(last)) {
+      last = await find({ ...query, limit: MAX_EVENTS_A_REQUEST, before: last.events[last.events.length - 1].time });
+    }
+    return pages;
+  };
   const found = await find(contains ? { contains } : {});
   const deliveries = found.events.filter((it) => contains && deliversId(it, contains));
   const since = deliveries.at(-1)?.time;
   if (!since) return found;
-  const pages = await Promise.all(LATER_KINDS.map((event) => find({ event, since, limit: "1000" })));
-  const later = pages.flatMap((it) => it.events);
-  const trail = follow(deliveries, later).filter((it) => !found.events.some((known) => known.id === it.id));
+  const searches = [{ event: "folder_rename" }, ...LATER_KINDS.map((event) => ({ event, since }))];
+  const pages = (await Promise.all(searches.map(findAll))).flat();
+  const others = pages.flatMap((it) => it.events);
+  const distinct = new Map([...found.events, ...follow(deliveries, others)].map((it) => [it.id, it]));
   return {
     ...found,
-    events: [...found.events, ...trail].sort((a, b) => b.time.localeCompare(a.time)),
-    more: [found, ...pages].some((it) => it.more),
+    events: [...distinct.values()].sort((a, b) => b.time.localeCompare(a.time)),
     unanswered: [...new Set([found, ...pages].flatMap((it) => it.unanswered))],
   };
 }
@@ -233,7 +242,7 @@ function signOut() {
 // The browser may keep a page that is left, and show it again after a sign-out in another.
 addEventListener("pagehide", forgetAnswers);
 addEventListener("pageshow", ({ persisted }) => persisted && open());
-addEventListener("hashchange", open);
+addEventListener("hashchange", () => filterFaults({ skip: 0 }));
 addEventListener("submit", (event) => event.preventDefault());
 addEventListener("refused", () => {
   show("refusal", "The node does not take that token.");

@@ -164,9 +164,11 @@ fn of_pages(copies: &[HeldCopy]) -> Vec<Problem> {
         Problem::new(Attention, ProblemKind::DiskLies, text)
     };
     let bad = |detected| {
-        let repaired = PageCounts::of(copies).pages_repaired;
+        let counts = PageCounts::of(copies);
+        let (repaired, pending) = (counts.pages_repaired, counts.pages_pending);
         let outcome = match sum(copies, |it| it.counts.pages_given_up) {
             0 if repaired < detected => format!("{repaired} repaired so far"),
+            0 if pending > 0 => format!("{pending} still to repair"),
             0 => "all repaired".to_owned(),
             lost => format!("{repaired} repaired, {lost} GIVEN UP for want of a source"),
         };

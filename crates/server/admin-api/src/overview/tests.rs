@@ -159,3 +159,20 @@ fn an_internal_error_needs_attention() {
     assert_eq!(overview.verdict, Verdict::Attention);
     assert_eq!(overview.problems[0].databases, [DatabaseId(3)]);
 }
+
+#[test]
+fn pages_are_not_said_to_be_all_repaired_while_one_is_pending() {
+    let overview = after(|status| {
+        let copy = &mut status.databases[0].copies[1];
+        (
+            copy.counts.pages_detected,
+            copy.counts.pages_repaired,
+            copy.pages_pending,
+        ) = (5, 5, 1);
+    });
+    let texts = String::from_iter(overview.problems.into_iter().map(|it| it.text));
+    assert!(
+        texts.contains("5 bad pages caught, 1 still to repair"),
+        "{texts}"
+    );
+}

@@ -375,7 +375,12 @@ impl<C: LiveCopy> Archiver<C> {
         // An active may have confirmed it, and died before it could say so.
         let doubt = (state.unapplied.map(|it| it.1.elapsed())).filter(|it| *it > IN_DOUBT_AFTER);
         let in_doubt = "its last changes are not known to be committed, so only a restore of the latest state has them";
-        let restorable = state.restorable.unwrap_or(Position::START);
+        // A new uploader goes by what it has heard, until it has read the archive.
+        let heard = state
+            .archived
+            .filter(|_| state.progress.is_none())
+            .min(Some(applied));
+        let restorable = state.restorable.max(heard).unwrap_or(Position::START);
         let oldest = state.marks.passed(restorable);
         let progress = state.progress.as_ref();
         let age = oldest.map(|time| UnixMs::now().since(time)).max(doubt);
