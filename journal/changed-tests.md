@@ -749,3 +749,11 @@ Nobody else has checked these. [The search](searching-for-chance-failures.md) ha
 | `test_a_copy_with_mail_that_two_disks_and_etcd_forgot_is_kept_and_replaced`, `test_no_node_number_is_used_again_after_an_unseen_restore` and the clone in `test_clones` hide their restore of etcd | They need one that no node notices, which was left to chance |
 | 25 assertions that a log has a line wait for it, for up to 10 s. Exact counts are still exact | A node waits for its log's thread for only 20 ms a second, and nothing promises more |
 | The relay of `test_far_site` and `test_slow_etcd` is a process of its own | It shared an interpreter with the load, so a link of 60 ms took up to 5.6 s. The delay and the load's settings are the same |
+
+## Scripts and ManageSieve
+
+Nobody else has checked this.
+
+| change | why |
+|---|---|
+| `test_a_sieve_client_that_closes_its_sending_half_can_make_changes` has moved to `test_half_closed_sieve`, and is no longer expected to fail | The bug is fixed. It now pauses a node without the active, and also tries a whole session in one packet |

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import threading
+import unittest
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import events, mail
@@ -232,3 +233,16 @@ class Upgrade(Withdrawing, Steps, ClusterCase):
         self.assertIn("upgrade finish", self.refusal("message find", "--message-id", ID))
         self.finish()
         self.reinstate(self.withdraw(2), 2)
+
+
+class SeveralIds(Withdrawing, ClusterCase):
+    def setUp(self):
+        super().setUp()
+        self.start(databases=1, users=1)
+        self.post([ANN], f"Message-ID: {ID}\r\n".encode() + letter("<second@client.test>"))
+        self.order("message withdraw", "--message-id", ID)
+
+    # Known issue: the stored structure has only the last.
+    @unittest.expectedFailure
+    def test_it_is_withdrawn_by_any_of_them(self):
+        self.assertEqual(self.cluster.living().imap(ANN).status("INBOX")["MESSAGES"], 0)

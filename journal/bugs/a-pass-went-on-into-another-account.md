@@ -6,8 +6,8 @@
 
 **Fix.** Each answer names the account, and the command sends the first of those with every later call. A node refuses the call if the address is now another's. Exports do the same.
 
-**What is left.** The node checks just before the call, not within it. So the calls that are under way at the very moment of the change are not covered.
+At first the node checked only just before the call, which left out the calls that were under way at the moment of the change. Now each call carries the account's incarnation, which its transaction checks.
 
 **Cost.** One more query for each call.
 
-**Test.** `test_a_pass_ends_if_its_address_changes_hands`.
+**Test.** `test_a_pass_ends_if_its_address_changes_hands`, and `test_it_does_not_reach_the_next_holder_of_its_address`.

@@ -1,6 +1,6 @@
-# A ManageSieve client that closes its sending half can change nothing (open)
+# A ManageSieve client that closes its sending half could change nothing
 
-**What breaks.** `printf ... | nc -N` gets `NO (TRYLATER)` for each change, however often it tries. **Found by** the tester of clients and connectors.
+**What broke.** `printf ... | nc -N` got `NO (TRYLATER)` for each change, however often it tried. **Found by** the tester of clients and connectors.
 
 **Cause.** On the wire that is the same as leaving, and the change of a client that has left [must not run](../late-changes.md).
 
@@ -8,7 +8,9 @@
 The half-closed client got OK in 6 tries of 6. But a client sent `DELETESCRIPT` to a node that was paused for a moment, and left. Another saved that script through another node, and got OK.
 The paused node then deleted it, in 5 tries of 5. A shorter time would not help: a command and its close that a partition held back look new when they arrive. A lost script is worse than a true refusal.
 
-**What is missing.** IMAP [tells the two apart](half-closed-clients.md) by writing a line. ManageSieve has none before its verdict, and its keepalive is answered in both cases.
-A script can keep its input open until the answer has come.
+**Fix.** IMAP [tells the two apart](half-closed-clients.md) by writing a line, and ManageSieve has none before its verdict. So from level 7 on a mailbox counts the edits of its scripts, even those that change nothing.
+A session reads that count before it answers the login. If its client has closed, but has acknowledged that answer without a reset, the edit is made on the condition that the count has risen only by the session's own edits.
 
-**Test.** `test_a_sieve_client_that_closes_its_sending_half_can_make_changes` is expected to fail. `test_a_sieve_command_whose_connection_closed_while_its_node_was_paused` fails with the attempt.
+**Cost.** One more query for each login to ManageSieve.
+
+**Tests.** `test_half_closed_sieve`, and `test_a_sieve_command_whose_connection_closed_while_its_node_was_paused`.
