@@ -8,8 +8,10 @@ from test_console import Watching
 
 USER = address(0)
 DELETE = r"UID STORE {} +FLAGS.SILENT (\Deleted)"
-ROWS = """return [...document.querySelectorAll('#history tr:has(td)')].map(
-    it => [it.cells[1].innerText, it.innerText.match(/app (\\S+)/)?.[1], Boolean(it.querySelector('.attention'))])"""
+ROWS = """return [...document.querySelectorAll('#history tr:has(td)')].map(row => {
+    const app = [...row.querySelectorAll('.detail')].find(it => it.innerText.startsWith('app '));
+    return [row.cells[1].innerText, app?.lastChild.innerText, Boolean(row.querySelector('.attention'))];
+})"""
 
 
 class Following(Watching):
