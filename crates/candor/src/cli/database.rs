@@ -41,13 +41,30 @@ pub enum Command {
     },
     /// Put back the mail that only a copy in `set-aside` has
     PutBack(super::put_back::Arguments),
-    /// Say that no account is missing after a forced activation or a restore. Until then, mail for
-    /// unknown addresses gets "try again" and does not bounce
+    /// List what a forcing or a restore has undone, with the commands that repeat it
+    Undone {
+        /// Print the admin API's answer
+        #[arg(long)]
+        json: bool,
+    },
+    /// Say that the accounts are right after a forcing or a restore. Until then, mail and logins get "try again"
     ConfirmAccounts {
         /// The databases' numbers
         #[arg(value_name = "DATABASE", required_unless_present = "all")]
         databases: Vec<u32>,
         /// Every database that awaits this
+        #[arg(long, conflicts_with = "databases")]
+        all: bool,
+        /// Leave this address with the holder that it has now, although it had changed hands
+        #[arg(long, value_name = "ADDRESS")]
+        keep: Vec<candor_mail::Address>,
+    },
+    /// Let the scripts from before a forcing or a restore drop and send mail again, although their owners may have replaced them
+    AllowScripts {
+        /// The databases' numbers
+        #[arg(value_name = "DATABASE", required_unless_present = "all")]
+        databases: Vec<u32>,
+        /// Every database
         #[arg(long, conflicts_with = "databases")]
         all: bool,
     },
@@ -70,8 +87,14 @@ impl Command {
             Self::Grow(arguments) => return arguments.run(client).await,
             Self::Move(arguments) => return arguments.run(client).await,
             Self::PutBack(arguments) => return arguments.run(client).await,
-            Self::ConfirmAccounts { databases, .. } => {
-                return super::doubt::confirm(client, databases).await;
+            Self::Undone { json } => return super::doubt::list(client, json).await,
+            Self::ConfirmAccounts {
+                databases, keep, ..
+            } => {
+                return super::doubt::confirm(client, databases, keep).await;
+            }
+            Self::AllowScripts { databases, .. } => {
+                return super::doubt::allow_scripts(client, databases).await;
             }
             Self::GiveUpAccounts {
                 database,

@@ -36,7 +36,6 @@ pub mod restore;
 mod restore_plan;
 mod restored_growth;
 mod restored_level;
-mod restored_orders;
 mod sites;
 pub mod status;
 mod stolen_account;

@@ -29,7 +29,7 @@ pub async fn give_up_accounts(
     );
     say(format_args!(
         "Those accounts are given up, with all their mail. {}",
-        super::doubt::ADVICE
+        candor_admin_api::doubt::ADVICE_FOR_LOST_ACCOUNTS
     ));
     Ok(())
 }

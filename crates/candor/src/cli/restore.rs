@@ -10,7 +10,7 @@ use candor_config::DataFolder;
 use candor_config::{Keys, check_archive_url, first_racks};
 use candor_disk::{DatabaseId, Disk, FileDisk};
 use candor_host::{KEEPER_OF_LIMITS, archived_domain_limits};
-use candor_host::{NewCopies, NotesByDatabase, NotesFile, RestoredCopy, SAFEGUARDS_LEVEL};
+use candor_host::{NewCopies, NotesByDatabase, NotesFile, RestoredCopy};
 use candor_mail::{Address, LIFT_STEP_SECONDS};
 use candor_operations::later_orders::{find_undone, settle_work_under_way};
 use candor_operations::user_restore::{RestoreUser, UserRestored, parse_time};
@@ -22,7 +22,6 @@ use candor_store::Config;
 use super::archive::{Source, archived_identity};
 use super::client::Client;
 use super::init::{Host, parse_host};
-use super::restored_orders::{ALL_LOGINS_WAIT, has_every_order};
 use super::words::count;
 use crate::dev::Identity;
 
@@ -104,8 +103,6 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
 }
 
 async fn restore(history: &History, options: &Options, dir: &Path) -> anyhow::Result<Identity> {
-    // An archive has each order that was confirmed. That is enough for `candor dev`, which serves only this machine.
-    let may_lack_orders = !options.hosts.is_empty() && !has_every_order(history).await?;
     let mut undone = NotesByDatabase::new();
     let old = history.description();
     let keys = Keys {
@@ -155,7 +152,7 @@ async fn restore(history: &History, options: &Options, dir: &Path) -> anyhow::Re
         };
         if !is_wanted(&database) || growth.empty.contains(&database) {
             history.leave_empty(config, &disks).await?;
-            undone.insert(database, Safeguards::unknown_holds());
+            undone.insert(database, Safeguards::default());
             continue;
         }
         let (archived, at) = (archived_identity(history, database), options.at);
@@ -193,24 +190,17 @@ async fn restore(history: &History, options: &Options, dir: &Path) -> anyhow::Re
         })
         .await?;
         (found.report.iter()).for_each(|line| say(format_args!("  {line}")));
-        let mut orders = found.orders;
-        orders.may_lack_holds = its_level < SAFEGUARDS_LEVEL;
+        let orders = found.orders;
         growth.members.has_had_holds |= orders
             .notes
             .iter()
             .any(|it| it.safeguard == Safeguard::LegalHold);
-        if may_lack_orders {
-            orders.dropped = Safeguards::unknown().dropped;
-        }
         undone.insert(database, orders);
     }
     let (limits, lost) = archived_domain_limits(history).await?;
     lost.iter().for_each(say);
     growth.members.has_had_domain_limits |= !limits.is_empty();
     undone.entry(KEEPER_OF_LIMITS).or_default().domain_limits = limits;
-    if may_lack_orders {
-        say(ALL_LOGINS_WAIT);
-    }
     for node in layout.nodes.iter().filter(|_| !growth.members.is_empty()) {
         DataFolder::save_members(&dir.join(format!("node{node}/data")), &growth.members)?;
     }

@@ -9,7 +9,7 @@ use candor_operations::user_restore::parse_time;
 use candor_process::{files, say};
 
 use super::archive::open_history;
-use super::{restored_growth, restored_orders};
+use super::restored_growth;
 
 #[derive(clap::Args)]
 pub struct PlanOptions {
@@ -41,7 +41,6 @@ impl PlanOptions {
         };
         let at = self.at.unwrap_or(UnixMs::LATEST);
         let history = open_history(&url, key_file, self.history.as_deref(), at).await?;
-        let has_every_order = restored_orders::has_every_order(&history).await?;
         let old = history.description();
         cluster.keys.storage_secret = old.storage_secret;
         (cluster.databases, cluster.log_mib) = (old.databases, old.log_bytes >> 20);
@@ -50,6 +49,7 @@ impl PlanOptions {
         layout.bind_id();
         cluster.keys.cluster_id = layout.cluster_id;
         let growth = restored_growth::plan(&history, &layout, at, self.accept_data_loss).await?;
+        let level = super::restored_level::find_in_archive(&history, at, &growth.empty).await?;
         let plan = RestorePlan {
             cluster: layout.cluster_id,
             url,
@@ -63,7 +63,8 @@ impl PlanOptions {
             has_had_holds: growth.members.has_had_holds,
             has_had_domain_limits: growth.members.has_had_domain_limits,
             left_empty: growth.empty,
-            has_every_order,
+            level,
+            has_every_order: serde::de::IgnoredAny,
         };
         Ok(Some((plan, super::cold::former_holder(&history).await?)))
     }
@@ -73,16 +74,13 @@ pub fn save(plan: &RestorePlan, folder: &Path) -> anyhow::Result<()> {
     let file = folder.join(RestorePlan::FILE);
     files::replace_private(&file, &serde_json::to_string_pretty(plan)?)
         .with_context(|| format!("cannot write {}", file.display()))?;
-    if !plan.has_every_order {
-        say(restored_orders::ALL_LOGINS_WAIT);
-    }
     let what = match plan.added_databases.is_empty() {
         true => "it is",
         false => "it and those that it shares slots with are",
     };
     say(format_args!(
         "Before a node's first start, copy {} into its data_dir.\n\
-         Each database takes mail as soon as {what} restored: see `candor status`.\n{}",
+         Each database can be confirmed as soon as {what} restored: see `candor status`.\n{}",
         file.display(),
         super::doubt::ADVICE
     ));

@@ -22,6 +22,8 @@ pub enum Script {
     },
     /// Switch the active script off, and send nothing that it has queued. It stays stored
     Off { address: Address },
+    /// Let a script from before a forcing or a restore drop and send mail again
+    Allow { address: Address },
 }
 
 pub async fn list_sessions(client: &Client, address: &Address, json: bool) -> anyhow::Result<()> {
@@ -98,6 +100,13 @@ impl Script {
                     false => show(found),
                 }
             }
+            Self::Allow { address } => {
+                let path = ["users", address.as_str(), "script", "allow"];
+                client.change(Method::POST, &path, &()).await?;
+                say(format_args!(
+                    "the scripts of {address} may drop and send mail"
+                ));
+            }
             Self::Off { address } => {
                 let path = ["users", address.as_str(), "script"];
                 client.change(Method::DELETE, &path, &()).await?;
@@ -112,6 +121,12 @@ impl Script {
 fn show(found: AccountScripts) {
     if found.active.is_none() {
         say("No script is active.");
+    }
+    if found.are_restrained {
+        say(
+            "A forcing or restore may have undone a change of these scripts. They drop and send nothing \
+             until their owner saves the active one again, or you run `candor user script allow`.",
+        );
     }
     for script in &found.scripts {
         let is_active = found.active.as_ref() == Some(&script.name);

@@ -264,7 +264,9 @@ async fn show(client: &Client, address: &Address, json: bool) -> anyhow::Result<
             } else {
                 ""
             },
-            if user.has_active_script == Some(true) {
+            if user.is_script_restrained {
+                "\nscript    active, but drops and sends nothing: see `candor user script show`"
+            } else if user.has_active_script == Some(true) {
                 "\nscript    active"
             } else {
                 ""

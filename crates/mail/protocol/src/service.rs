@@ -58,13 +58,9 @@ pub trait MailService: Clone + Send + Sync + 'static {
         false
     }
 
-    /// Refuses while a forcing or a restore may have undone an order that locked somebody out of the
-    /// account. The default suits a service that never goes back.
-    fn require_no_undone_lockout(
-        &self,
-        _account: &Address,
-        _incarnation: Option<candor_mail::Incarnation>,
-    ) -> impl Future<Output = Result<(), Refusal>> + Send {
+    /// Refuses between a forcing or a restore of the address's database and the confirmation of its accounts.
+    /// A call for the address must have been answered just now. The default suits a service that never goes back.
+    fn require_open(&self, _address: &Address) -> impl Future<Output = Result<(), Refusal>> + Send {
         async { Ok(()) }
     }
 

@@ -9,6 +9,7 @@ use axum::{Extension, Json};
 use candor_auth::app_password;
 use candor_login::read_record;
 use candor_mail::{AccessEdit, AppPassword, Change};
+use candor_protocol::MailService;
 use serde::{Deserialize, Serialize};
 
 use super::error::parse_body;
@@ -70,8 +71,7 @@ async fn edit_for_domain(
     order: AccessEdit,
 ) -> Result<StatusCode, ApiError> {
     let account = admin.account_named(&address.parse()?).await?;
-    let (notes, incarnation) = (admin.host().order_notes(), account.profile.incarnation);
-    (notes.require_no_undone_lockout(&account.first_address, Some(incarnation))).await?;
+    admin.service.require_open(&account.first_address).await?;
     edit(admin, address, order).await
 }
 

@@ -1,4 +1,4 @@
-//! Showing an account's active Sieve script and what it has queued, and switching it off.
+//! Showing an account's active Sieve script and what it has queued, switching it off, and allowing it after a forcing.
 
 use std::sync::Arc;
 
@@ -7,7 +7,9 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use candor_login::NamedAccount;
 use candor_mail::{AccessEdit, Address, Answer, Change, INCIDENTS_LEVEL, Operation, OutboxStep};
-use candor_mail::{Query, QueuedRedirect, Refusal, Request, ScriptEdit};
+use candor_mail::{
+    OPERATORS_WORD_LEVEL, Query, QueuedRedirect, Refusal, Request, ScriptEdit, Word,
+};
 use candor_protocol::MailService;
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -26,6 +28,9 @@ pub struct AccountScripts {
     pub scripts: Vec<StoredScript>,
     /// The recipient of each redirect, response and notification that the relay has not taken yet.
     pub outbox: Vec<String>,
+    /// They are from before a forcing or a restore, so they file mail but drop and send none.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub are_restrained: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -48,6 +53,17 @@ impl Admin {
             watch: None,
         };
         Ok(self.service.call(request).await?.answer)
+    }
+
+    pub(crate) async fn are_scripts_restrained(
+        &self,
+        account: &NamedAccount,
+    ) -> Result<bool, Refusal> {
+        if self.host().node().level() < OPERATORS_WORD_LEVEL {
+            return Ok(false);
+        }
+        let answer = self.ask_account(account, Operation::Query(Query::Restraint));
+        Ok(answer.await? == Answer::Restraint(true))
     }
 
     async fn outbox(&self, account: &NamedAccount) -> Result<Vec<QueuedRedirect>, Refusal> {
@@ -95,10 +111,26 @@ pub(crate) async fn show(
     }
     let outbox = admin.outbox(&account).await?.into_iter();
     Ok(Json(AccountScripts {
+        are_restrained: !scripts.is_empty() && admin.are_scripts_restrained(&account).await?,
         active: listed.active,
         scripts,
         outbox: outbox.map(|it| it.redirect.to).collect(),
     }))
+}
+
+/// Lets a script from before a forcing or a restore drop and send mail again.
+pub(crate) async fn allow(
+    State(admin): Shared,
+    Path(address): Path<String>,
+) -> Result<StatusCode, ApiError> {
+    admin.host().node().await_level().await?;
+    let account = admin.account_named(&address.parse()?).await?;
+    note_account(&account.first_address, account.name());
+    if admin.host().node().level() >= OPERATORS_WORD_LEVEL {
+        let word = Operation::Change(Change::OperatorsWord(Word::AllowScript));
+        admin.ask_account(&account, word).await?;
+    }
+    Ok(StatusCode::NO_CONTENT)
 }
 
 /// The script stays stored, as evidence and so that its owner can mend it.

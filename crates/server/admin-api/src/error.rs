@@ -56,10 +56,6 @@ pub enum ApiError {
     )]
     OrderUnnoted(DatabaseId),
     #[error(
-        "nothing was changed. While etcd is away, this order needs its database and a majority of the nodes. Try again once they or etcd are back"
-    )]
-    OrderUnsaved,
-    #[error(
         "a rename needs etcd, which took no note of it. The new name is only an alias so far. Repeat this once etcd is back"
     )]
     RenameUnnoted,
@@ -290,7 +286,6 @@ impl IntoResponse for ApiError {
             | Self::RevocationUnsaved
             | Self::KickIncomplete { .. }
             | Self::OrderUnnoted(_)
-            | Self::OrderUnsaved
             | Self::FirstLimitUnsaved(_)
             | Self::RenameUnnoted
             | Self::OrderUnarchived

@@ -39,11 +39,14 @@ pub struct Imported {
     /// Their database did not answer, so these may or may not have been created.
     pub unsure: Vec<Address>,
     pub ignored_fields: Vec<String>,
+    #[serde(skip)]
+    new: Vec<Address>,
 }
 
 impl Imported {
     fn count_created(&mut self, addresses: &[Address]) {
         self.created += addresses.len();
+        self.new.extend_from_slice(addresses);
         addresses.iter().for_each(note_further_account);
     }
 
@@ -117,7 +120,9 @@ pub(super) async fn run(State(admin): Shared, body: Bytes) -> Result<Json<Import
         imported.created += outcome.created;
         imported.existing.extend(outcome.existing);
         imported.unsure.extend(outcome.unsure);
+        imported.new.extend(outcome.new);
     }
+    admin.note_holders(&imported.new).await;
     if imported.unsure.is_empty() {
         admin.service.give_back(claims).await;
     }

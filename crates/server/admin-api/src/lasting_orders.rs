@@ -8,7 +8,7 @@ use candor_cluster::{Safeguard, SafeguardNote, Safeguards};
 use candor_disk::DatabaseId;
 use candor_host::Host;
 use candor_login::Meaning;
-use candor_mail::{Address, Change, CommitPoint, Refusal};
+use candor_mail::{Address, Change, CommitPoint};
 use candor_replica::NodeId;
 use candor_store::Lsn;
 use futures_util::future::select_all;
@@ -21,14 +21,6 @@ pub const ARCHIVE_WAIT: Duration = Duration::from_secs(10);
 const ASK_ARCHIVE_EVERY: Duration = Duration::from_millis(250);
 
 impl Admin {
-    /// Says why an order that must be saved first may have been refused.
-    pub(crate) fn explain_refused_order(&self, refusal: Refusal) -> ApiError {
-        match refusal {
-            Refusal::Unavailable if !self.coordinator.is_reachable() => ApiError::OrderUnsaved,
-            other => other.into(),
-        }
-    }
-
     /// Before a former name is freed. A forcing that gives it back would let its next holder into the account.
     pub(crate) async fn note_given_up_name(
         &self,
@@ -103,12 +95,8 @@ impl Admin {
         }
         // Only a forcing reads the order's own note. Any start reads that of its commit.
         if !(is_noted && host.order_notes().note_commit(database, committed).await) {
-            return Err(
-                match host.order_notes().keep_note_on_nodes(database, note).await {
-                    true => ApiError::OrderUnnoted(database),
-                    false => Refusal::InDoubt.into(),
-                },
-            );
+            host.order_notes().keep_note_on_nodes(database, note).await;
+            return Err(ApiError::OrderUnnoted(database));
         }
         match self.is_archived(database, committed).await {
             true => Ok(()),

@@ -98,8 +98,7 @@ pub(super) async fn call(
     };
     // A forcing or restore may have put withdrawn mail back into its folder.
     if let Some(account) = account.as_ref().filter(|_| token.domain.is_some()) {
-        let (notes, incarnation) = (admin.host().order_notes(), account.profile.incarnation);
-        (notes.require_no_undone_lockout(&account.first_address, Some(incarnation))).await?;
+        admin.service.require_open(&account.first_address).await?;
     }
     let holder = account.map(|it| Holder(it.first_address, it.profile.incarnation.account_id()));
     if expected.is_some() && holder.is_some() && expected != holder {

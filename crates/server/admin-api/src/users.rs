@@ -64,6 +64,9 @@ pub struct User {
     pub suspended: Option<bool>,
     /// It does not run while the account is suspended.
     pub has_active_script: Option<bool>,
+    /// That script is from before a forcing or a restore, so it files mail but drops and sends none.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_script_restrained: bool,
     pub quota_bytes: Option<u64>,
 }
 
@@ -111,6 +114,7 @@ impl Admin {
         while self.change(address, create.clone()).await? == Answer::Created(0) {
             self.vacate(address).await?;
         }
+        self.note_holder(address).await;
         Ok(())
     }
 }
@@ -154,6 +158,7 @@ pub(super) async fn show(
         bytes: None,
         suspended: None,
         has_active_script: None,
+        is_script_restrained: false,
         quota_bytes: None,
     };
     match tokio::time::timeout(SHOW_TIMEOUT, fill_in(&admin, &mut user)).await {
@@ -183,6 +188,8 @@ async fn fill_in(admin: &Admin, user: &mut User) -> Result<(), ApiError> {
     (user.available, user.messages, user.bytes) = (true, Some(messages), Some(bytes));
     user.suspended = Some(account.profile.access.is_suspended);
     user.has_active_script = Some(account.profile.access.has_active_script);
+    user.is_script_restrained =
+        account.profile.access.has_active_script && admin.are_scripts_restrained(&account).await?;
     user.quota_bytes = account.profile.account.quota_bytes;
     user.address = account.name().clone();
     user.first_address = Some(account.first_address).filter(|it| *it != user.address);
@@ -226,18 +233,37 @@ pub(super) async fn delete(
 }
 
 async fn delete_by_name(admin: &Admin, name: Address) -> Result<StatusCode, ApiError> {
-    admin.require_no_undone_hold(&name).await?;
-    admin.settle_undone_orders_before_deletion(&name).await?;
-    if let Some(account) = admin.meaning(&name).await?.into_account() {
-        _ = admin.events.erase_once_deleted(&account).await;
+    let first_address = admin.first_address(&name).await?;
+    // Its deletion shows that it had no hold, and its name may be another account's by now.
+    let was_deleted = admin.undeleted_account(&first_address).await?.is_some();
+    if !was_deleted {
+        admin.require_no_undone_hold(&name).await?;
     }
-    let result = edit_by_name(admin, &name, &Change::DeleteAccount).await;
+    (admin.settle_undone_orders_before_deletion(&first_address)).await?;
+    let found = admin.meaning(&name).await?.into_account();
+    if let Some(account) = &found {
+        _ = admin.events.erase_once_deleted(account).await;
+    }
+    let result = match found.filter(|it| was_deleted && it.first_address == name) {
+        Some(account) => {
+            let request = crate::names::request_for(&account, Change::DeleteAccount);
+            Ok((name.clone(), admin.send(request).await?.committed))
+        }
+        None => edit_by_name(admin, &name, &Change::DeleteAccount).await,
+    };
     let (account, committed) = match &result {
         Ok((account, committed)) => (account.clone(), Some(*committed)),
         // An earlier try may have deleted it without hearing so.
         Err(ApiError::Refused(Refusal::NoSuchAccount)) => (admin.first_address(&name).await?, None),
         Err(_) => return result.map(|_| StatusCode::NO_CONTENT),
     };
+    if let Some(committed) = committed {
+        (admin.host().order_notes()).note_holder(
+            &account,
+            candor_cluster::Holder::Nobody,
+            committed,
+        );
+    }
     _ = admin.events.erase(&account).await;
     admin
         .make_order_last(&account, &Change::DeleteAccount, committed)
@@ -285,16 +311,12 @@ async fn edit_by_name(
         operation: Operation::Change(change.clone()),
         watch: None,
     };
-    let explain = |refusal: Refusal| match change.controls_access() {
-        true => admin.explain_refused_order(refusal),
-        false => refusal.into(),
-    };
     match admin.send(request).await {
         Err(Refusal::NoSuchAccount) => {}
-        result => return Ok((name.clone(), result.map_err(explain)?.committed)),
+        result => return Ok((name.clone(), result?.committed)),
     }
     let account = admin.renamed_to(name).await?;
     let request = crate::names::request_for(&account, change.clone());
-    let reply = admin.send(request).await.map_err(explain)?;
+    let reply = admin.send(request).await?;
     Ok((account.first_address, reply.committed))
 }

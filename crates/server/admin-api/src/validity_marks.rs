@@ -105,33 +105,4 @@ impl Admin {
             .await
             .map(drop)
     }
-
-    /// Before the accounts are confirmed, since logins then no longer do it. Only below level 6 does
-    /// that take a write to each account.
-    pub(crate) async fn raise_all_validities(&self, database: DatabaseId) -> Result<(), Refusal> {
-        let (host, mut after) = (self.host(), None);
-        if host.node().level() >= candor_mail::TIMELINE_RECORD_LEVEL {
-            return host.order_notes().open_timeline(database).await;
-        }
-        let Some(floor) = host.accounts().validity_floor(database).await? else {
-            return Ok(());
-        };
-        self.start_accounts_above(database, floor).await?;
-        loop {
-            let addresses = host.calls().accounts(database, after).await?;
-            let raises = Vec::from_iter(
-                addresses
-                    .iter()
-                    .map(|it| host.accounts().raise_validities_above(it, floor)),
-            );
-            stream::iter(raises)
-                .buffer_unordered(MAX_CALLS_AT_ONCE)
-                .try_collect::<()>()
-                .await?;
-            after = addresses.last().cloned();
-            if after.is_none() {
-                return Ok(());
-            }
-        }
-    }
 }

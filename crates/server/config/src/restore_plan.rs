@@ -36,9 +36,12 @@ pub struct RestorePlan {
     pub has_had_holds: bool,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_had_domain_limits: bool,
-    /// The archive has each new password, suspension or the like that its cluster took.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub has_every_order: bool,
+    /// The format level at which the new cluster starts. Zero is that of the build.
+    #[serde(default)]
+    pub level: u64,
+    /// Release 0.5.0 wrote this into its plans.
+    #[serde(default, skip_serializing)]
+    pub has_every_order: serde::de::IgnoredAny,
 }
 
 impl RestorePlan {

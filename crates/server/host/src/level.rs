@@ -22,14 +22,11 @@ const FIRST_LEVEL_TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) struct KnownLevel {
     /// Shared with the copies.
     pub value: Arc<AtomicU64>,
-    /// The first that this process heard of.
-    first: AtomicU64,
     rises: watch::Sender<()>,
 }
 
 impl KnownLevel {
     pub fn learn(&self, level: u64) {
-        _ = (self.first).compare_exchange(0, level, Ordering::Relaxed, Ordering::Relaxed);
         if self.value.fetch_max(level, Ordering::Relaxed) < level {
             self.rises.send_replace(());
         }
@@ -40,10 +37,6 @@ impl NodeState {
     /// Every member reads this level. Zero while a new node has not heard of any.
     pub fn level(&self) -> u64 {
         self.level.value.load(Ordering::Relaxed)
-    }
-
-    pub(crate) fn has_seen_level_below(&self, level: u64) -> bool {
-        (1..level).contains(&self.level.first.load(Ordering::Relaxed))
     }
 
     pub fn level_rises(&self) -> watch::Receiver<()> {

@@ -77,8 +77,8 @@ pub use reach::Reach;
 pub use restoring::{NewCopies, RestoreSource};
 pub use router::{Caller, Calls};
 pub use safeguards::{
-    NotesByDatabase, NotesFile, OrderNotes, RestoredCopy, SAFEGUARDS_LEVEL, SavedOrder,
-    UndoneOrders, undone_by_restore_in,
+    NotesByDatabase, NotesFile, OrderNotes, RestoredCopy, SavedOrder, UndoneOrders,
+    undone_by_restore_in,
 };
 pub use set_aside::{SetAsideCopies, lacks_page};
 pub use stand_in::StandIns;

@@ -77,6 +77,7 @@ async fn is_wanted(request: &Request) -> bool {
         Change::ReviveAccount { .. }
             | Change::ReviveAs { .. }
             | Change::ConfirmAccounts
+            | Change::OperatorsWord(_)
             | Change::GiveUpAccounts { .. }
     );
     match change.is_destructive() || reverses_a_decision {

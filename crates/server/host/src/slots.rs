@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::Duration;
 
 use candor_disk::DatabaseId;
-use candor_mail::{Account, Answer, Change, Operation, Revival};
+use candor_mail::{Account, Answer, Change, OPERATORS_WORD_LEVEL, Operation, Query, Revival};
 use candor_mail::{Address, Database, Refusal, Reply, Request, SlotRange, SlotReport};
 use candor_store::Position;
 use futures_util::future::join_all;
@@ -163,7 +163,7 @@ impl Accounts {
                     request.account.as_str(),
                     safeguard,
                 );
-                saved = Box::pin(saving).await?.map(Box::new);
+                saved = Some(Box::new(Box::pin(saving).await?));
             }
             let result = self
                 .calls
@@ -173,16 +173,12 @@ impl Accounts {
                 self.order_notes
                     .end_order(*order, result.as_ref().map(|it| it.committed));
             }
-            if let (Ok(reply), Operation::Query(candor_mail::Query::Recipient)) =
+            // An active of release 0.5.0 names its recipients while they are in doubt.
+            if let (Ok(_), Operation::Query(Query::Recipient | Query::RecipientOfAlias(_))) =
                 (&result, &request.operation)
-                && self.order_notes.may_be_disputed(database, &request.account)
+                && self.node.level() < OPERATORS_WORD_LEVEL
             {
-                Box::pin(self.order_notes.require_undisputed(
-                    database,
-                    &request.account,
-                    &reply.answer,
-                ))
-                .await?;
+                Box::pin(self.calls.require_open(database)).await?;
             }
             if matches!(result, Err(Refusal::Moved { .. })) && new_accounts(request).len() > 1 {
                 return result;

@@ -3,8 +3,7 @@
 use candor_archive::{ArchiveError, History};
 use candor_cluster::ValidityMarks;
 use candor_disk::DatabaseId;
-use candor_mail::{Address, Answer, Change, NameEdit, Operation, Query, Refusal, Request};
-use candor_mail::{UidValidity, ValidityMark};
+use candor_mail::{Address, Answer, Operation, Query, Refusal};
 use candor_store::Epoch;
 
 use crate::accounts::Accounts;
@@ -78,65 +77,9 @@ impl Calls {
 }
 
 impl Accounts {
-    /// Below level 6. `None` unless some of the database's accounts may still have to be raised. Confirming them raises all.
-    pub async fn validity_floor(
-        &self,
-        database: DatabaseId,
-    ) -> Result<Option<UidValidity>, Refusal> {
-        if !self.node.has_gone_back(database) || !self.calls.are_accounts_in_doubt(database).await?
-        {
-            return Ok(None);
-        }
-        match self.node.latest_validity_marks().await.given_up {
-            0 => Ok(None),
-            mark => Ok(Some(
-                ValidityMark(mark).floor_in(self.calls.timeline_of(database).await?),
-            )),
-        }
-    }
-
     /// Before anybody sees the account's values. A call for the address must have been answered just now.
     pub async fn raise_validities(&self, address: &Address) -> Result<(), Refusal> {
         let database = self.calls.database_of(address);
-        if self.node.level() >= candor_mail::TIMELINE_RECORD_LEVEL {
-            return self.order_notes.open_timeline(database).await;
-        }
-        match self.validity_floor(database).await? {
-            Some(floor) => self.raise_validities_above(address, floor).await,
-            None => Ok(()),
-        }
-    }
-
-    /// Below level 6. An account whose records cannot be changed keeps its values, so that its owner can still read and delete mail.
-    pub async fn raise_validities_above(
-        &self,
-        address: &Address,
-        floor: UidValidity,
-    ) -> Result<(), Refusal> {
-        let ask = async |operation| {
-            let request = Request {
-                account: address.clone(),
-                incarnation: None,
-                operation,
-                watch: None,
-            };
-            self.call(request).await.map(|it| it.answer)
-        };
-        loop {
-            match ask(Operation::Change(Change::EditNames(NameEdit::RaiseAbove {
-                floor,
-            })))
-            .await
-            {
-                Ok(Answer::Created(0)) | Err(Refusal::NoRoom) => return Ok(()),
-                Ok(_) => {}
-                Err(refusal) => {
-                    return match ask(Operation::Query(Query::Quarantined)).await? {
-                        Answer::Quarantined(true) => Ok(()),
-                        _ => Err(refusal),
-                    };
-                }
-            }
-        }
+        self.order_notes.open_timeline(database).await
     }
 }

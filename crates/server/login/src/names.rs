@@ -4,6 +4,7 @@ use candor_mail::{Address, Alias, Answer, Operation, Profile, Query, Refusal};
 use candor_mail::{Change, NameEdit, ShownValidities};
 use candor_protocol::MailService;
 
+#[derive(Clone)]
 pub struct NamedAccount {
     /// The one that it was created with. Calls and events go by this, whatever its name is.
     pub first_address: Address,

@@ -2,6 +2,7 @@
 
 mod comparing;
 mod earlier_restore;
+mod holders;
 mod other_logs;
 mod restored_pages;
 mod under_way;
@@ -13,7 +14,9 @@ use std::collections::btree_map::{BTreeMap, Entry};
 use candor_archive::{ArchiveError, History, Snapshot, UnixMs};
 use candor_cluster::{Layout, Safeguard, StorageSecret};
 use candor_disk::DatabaseId;
-use candor_mail::{Address, Answer, Offline, Operation, Profile, Query, Refusal, Request};
+use candor_mail::{
+    AccountId, Address, Answer, Offline, Operation, Profile, Query, Refusal, Request,
+};
 use candor_mail::{Alias, OrderMarks, RetentionAnswer, RetentionQuery, SlotTable, Unanswered};
 use candor_store::Epoch;
 
@@ -111,6 +114,11 @@ impl AccountState {
         self.profile.incarnation.account_id() == other.profile.incarnation.account_id()
     }
 
+    /// `None` for an address without an account.
+    fn owner(state: Option<&Self>) -> Option<AccountId> {
+        state.map(|it| it.marks.owner)
+    }
+
     /// An account that `user restore` has made again has forgotten that order, and has no active script.
     fn lacks_script_off_of(&self, later: &Self) -> bool {
         match self.is_same_account(later) {
@@ -127,6 +135,9 @@ impl AccountState {
     }
 
     pub fn orders_between(then: Option<&Self>, now: Option<&Self>) -> Vec<Safeguard> {
+        if then.is_some() && Self::owner(then) != Self::owner(now) {
+            return [vec![Safeguard::Deletion], Self::orders_between(None, now)].concat();
+        }
         let has_begun =
             |state: fn(&Self) -> bool| now.is_some_and(state) && !then.is_some_and(state);
         let mut orders = Vec::new();
@@ -138,26 +149,19 @@ impl AccountState {
             .zip(now)
             .is_some_and(|it| it.0.lacks_script_off_of(it.1));
         orders.extend(is_switched_off.then_some(Safeguard::ScriptOff));
-        let (Some(then), now) = (then.map(|it| &it.profile), now.map(|it| &it.profile)) else {
+        let (Some(then), Some(now)) = (then.map(|it| &it.profile), now.map(|it| &it.profile))
+        else {
             return orders;
         };
-        orders.extend(match now {
-            None => Some(Safeguard::Deletion),
-            // Its hash is that of all external accounts, so it does not tell two owners apart.
-            Some(it)
-                if then.account.password_hash == candor_login::EXTERNAL
-                    && it.incarnation.account_id() != then.incarnation.account_id() =>
-            {
-                Some(Safeguard::Deletion)
-            }
-            Some(it) if it.account.password_hash == then.account.password_hash => None,
-            Some(it) if it.incarnation.has_same_sessions(&then.incarnation) => None,
-            Some(_) => Some(Safeguard::NewPassword),
-        });
-        let is_renamed = now.is_some_and(|it| it.naming.name != then.naming.name);
+        if now.account.password_hash != then.account.password_hash
+            && !now.incarnation.has_same_sessions(&then.incarnation)
+        {
+            orders.push(Safeguard::NewPassword);
+        }
+        let is_renamed = now.naming.name != then.naming.name;
         let former = then.naming.name.as_ref().filter(|_| is_renamed);
         orders.extend(former.map(|it| Safeguard::GivenUpName(it.to_string())));
-        let kept = now.map_or(&[][..], |it| &it.access.app_passwords);
+        let kept = &now.access.app_passwords;
         let revoked = then
             .access
             .app_passwords

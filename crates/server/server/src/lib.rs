@@ -123,7 +123,11 @@ async fn serve(
     layout::refuse_to_skip_a_level(&config, tls.peers.as_ref()).await?;
     // On a thread, so that a hung disk does not keep a signal from being heard.
     let claim = move || DataFolder::claim(&path, node, &layout, Build::this().level);
-    let (folder, lock) = tokio::task::spawn_blocking(claim).await??;
+    let (mut folder, lock) = tokio::task::spawn_blocking(claim).await??;
+    let settings = config.clone();
+    let planned_level =
+        tokio::task::spawn_blocking(move || take_planned_level(&settings)).await??;
+    folder.level = folder.level.max(planned_level);
     let unlabelled = match &archive {
         Some((history, _)) => known_archive::keep(history, &config, folder.path.clone()).await?,
         None => None,
@@ -253,6 +257,21 @@ async fn serve(
     }
 }
 
+/// A restored cluster starts at the level of its archive. Without that it would pass for a new one.
+fn take_planned_level(config: &Config) -> anyhow::Result<u64> {
+    let plan = RestorePlan::load(&config.data_dir, config.cluster.keys.cluster_id)?;
+    let level = plan.map_or(0, |it| it.level);
+    anyhow::ensure!(
+        level <= Build::this().level,
+        "the archive that is to be restored has format level {level}. Use the release that made its plan"
+    );
+    if level > 0 {
+        DataFolder::raise_level(&config.data_dir, level)
+            .with_context(|| format!("cannot write to {}", config.data_dir.display()))?;
+    }
+    Ok(level)
+}
+
 fn restore_source(
     config: &Config,
     layout: &candor_cluster::Layout,
@@ -283,7 +302,6 @@ fn restore_source(
         settle_work_under_way: |it| {
             Box::pin(candor_operations::later_orders::settle_work_under_way(it))
         },
-        has_every_order: plan.has_every_order,
         find_undone: |copy| Box::pin(candor_operations::later_orders::find_undone(copy)),
         left_empty: plan.left_empty,
         plan_file: config.data_dir.join(RestorePlan::FILE),

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use candor_host::{Client, Cost, Host, Meter, Turn};
 use candor_login::Master;
-use candor_mail::{Address, Incarnation, Operation, Query, Refusal, Reply, Request};
+use candor_mail::{Address, Operation, Query, Refusal, Reply, Request};
 use candor_protocol::{Caller, Lookout, MailService, Pass, Patience, Push};
 
 pub use domain_limits::Claims;
@@ -149,17 +149,9 @@ impl MailService for HostService {
         self.host.cold().mail().is_some() && self.level() >= candor_mail::COLD_LEVEL
     }
 
-    async fn require_no_undone_lockout(
-        &self,
-        account: &Address,
-        incarnation: Option<Incarnation>,
-    ) -> Result<(), Refusal> {
-        Box::pin(
-            self.host
-                .order_notes()
-                .require_no_undone_lockout(account, incarnation),
-        )
-        .await
+    async fn require_open(&self, address: &Address) -> Result<(), Refusal> {
+        let calls = self.host.calls();
+        Box::pin(calls.require_open(calls.database_of(address))).await
     }
 
     async fn raise_validities(&self, account: &Address) -> Result<(), Refusal> {

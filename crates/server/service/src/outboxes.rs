@@ -1,6 +1,5 @@
 //! Sends the redirects that wait in the databases that are active on this node.
 
-use candor_cluster::LoginTarget;
 use candor_mail::{Answer, Operation, Query};
 use candor_protocol::filter::{Retries, Settings};
 
@@ -23,13 +22,10 @@ pub async fn send_due_redirects(service: HostService, settings: Settings) {
                 };
                 after = due.last().cloned();
                 // What an intruder may have queued stays due. It goes to INBOX if `confirm-accounts` suspends the account.
-                let Ok(undone) = host.order_notes().unconfirmed_orders(database).await else {
+                if host.calls().require_open(database).await.is_err() {
                     break;
-                };
-                for redirect in due
-                    .into_iter()
-                    .filter(|it| !undone.bars_login(it.account.as_str(), LoginTarget::Older))
-                {
+                }
+                for redirect in due {
                     retries.begin(redirect).await;
                 }
                 if after.is_none() {

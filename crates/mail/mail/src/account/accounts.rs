@@ -62,6 +62,7 @@ pub(crate) fn create(
                 kicks: 0,
                 outbox_stops: 0,
                 scripts_off: 0,
+                scripts_allowed_in: Epoch(0),
                 withdrawals: 0,
                 is_suspended_by_domain: false,
                 timeline: now.timeline,

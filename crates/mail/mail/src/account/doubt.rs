@@ -1,17 +1,24 @@
-//! A forced activation or a restore may undo accounts. Their mail must not bounce, so in a new
-//! timeline no recipient is called unknown until an operator has confirmed the accounts.
+//! A forcing or a restore may undo any change to the accounts, and no list of those can be proved complete.
+//! So a new timeline is *closed* until an operator has confirmed the accounts.
 //!
-//! Giving up a page of the directory raises the same doubt.
+//! | state | mail and logins for its accounts | mail for unknown addresses |
+//! |---|---|---|
+//! | Closed | Wait | Waits |
+//! | Raised: a page of the directory was given up, or another database may know further addresses | Go on | Waits |
+//! | Confirmed | Go on | Bounces |
 //!
 //! That word lies among the receipts. If they are lost, the doubt only returns.
 
 use candor_store::{Epoch, ReadPages, Store, WritePages};
 
-use crate::account::{accounts, graveyard, timeline};
+use crate::account::{accounts, graveyard, restraint, timeline};
 use crate::job::{Result, Stop, Time};
 use crate::request::receipts::{CONFIRMED, TREE};
-use crate::schema::{Listing, records};
-use crate::{Answer, CommitPoint, FolderId, Refusal, Reply};
+use crate::schema::{Listing, level, records};
+use crate::{Address, Answer, CommitPoint, FolderId, OPERATORS_WORD_LEVEL, Refusal, Reply, Word};
+
+/// Stands for the timeline in the word of a raised doubt, whose number then is the last timeline that was opened.
+const RAISED: Epoch = Epoch(u32::MAX);
 
 /// If the accounts are confirmed: those that were made since have a higher INBOX than this.
 fn confirmed(pages: &mut dyn ReadPages, timeline: Epoch) -> Result<Option<FolderId>> {
@@ -24,19 +31,45 @@ pub(crate) fn are_confirmed(pages: &mut dyn ReadPages, timeline: Epoch) -> Resul
     Ok(confirmed(pages, timeline)?.is_some())
 }
 
-pub(crate) fn raise(pages: &mut dyn WritePages) -> Result<()> {
-    records::put(pages, TREE, CONFIRMED, &(Epoch(u32::MAX), FolderId(0)))
+fn last_opened(pages: &mut dyn ReadPages) -> Result<Epoch> {
+    Ok(match records::get(pages, TREE, CONFIRMED)? {
+        Some((RAISED, FolderId(opened))) => Epoch(opened),
+        Some((confirmed, _)) => confirmed,
+        None => Epoch(0),
+    })
 }
 
-/// Whether the doubt comes from a lost page, which may have had any account's record.
-pub(crate) fn is_raised(pages: &mut dyn ReadPages) -> Result<bool> {
-    Ok(confirmed(pages, Epoch(u32::MAX))?.is_some())
+/// A database that has never gone back reads nothing.
+fn is_closed(pages: &mut dyn ReadPages, timeline: Epoch) -> Result<bool> {
+    Ok(timeline != Epoch(0) && last_opened(pages)? != timeline)
+}
+
+pub(crate) fn require_open(pages: &mut dyn ReadPages, timeline: Epoch) -> Result<()> {
+    match is_closed(pages, timeline)? {
+        true => Err(Refusal::AccountsInDoubt.into()),
+        false => Ok(()),
+    }
+}
+
+pub(crate) fn raise(pages: &mut dyn WritePages) -> Result<()> {
+    let opened = FolderId(last_opened(pages)?.0);
+    records::put(pages, TREE, CONFIRMED, &(RAISED, opened))
+}
+
+/// Lets mail and logins go on, while mail for unknown addresses still waits.
+pub(crate) fn open(pages: &mut dyn WritePages, timeline: Epoch) -> Result<()> {
+    if !is_closed(pages, timeline)? {
+        return Ok(());
+    }
+    restraint::begin(pages, timeline)?;
+    records::put(pages, TREE, CONFIRMED, &(RAISED, FolderId(timeline.0)))
 }
 
 pub(crate) fn confirm(pages: &mut dyn WritePages, now: Time) -> Result<()> {
     if are_confirmed(pages, now.timeline)? {
         return Ok(());
     }
+    open(pages, now.timeline)?;
     timeline::forget_orders(pages)?;
     let last = accounts::next_inbox(pages, now)?;
     graveyard::bury(pages, None, last, now.timeline)?;
@@ -57,16 +90,37 @@ pub(crate) fn may_lack_history(
     Ok(listing.timeline != timeline || confirmed(pages, timeline)?.is_none_or(is_early))
 }
 
+/// For the answer to a mail server's question about an address.
 pub(crate) fn unless_in_doubt(
     pages: &mut dyn ReadPages,
     timeline: Epoch,
     recipient: Result<Answer>,
 ) -> Result<Answer> {
+    require_open(pages, timeline)?;
     match recipient {
         Err(Stop::Refused(Refusal::NoSuchAccount)) if !are_confirmed(pages, timeline)? => {
             Err(Refusal::AccountsInDoubt.into())
         }
         other => other,
+    }
+}
+
+pub(crate) fn take(
+    pages: &mut dyn WritePages,
+    address: &Address,
+    word: Word,
+    timeline: Epoch,
+) -> Result<()> {
+    if !level::allows(pages, OPERATORS_WORD_LEVEL)? {
+        return Err(Stop::invalid("run `candor upgrade finish` first"));
+    }
+    match word {
+        Word::Open => open(pages, timeline),
+        Word::AllowAllScripts => {
+            require_open(pages, timeline)?;
+            restraint::end_for_all(pages)
+        }
+        Word::AllowScript => restraint::end(pages, address, timeline),
     }
 }
 

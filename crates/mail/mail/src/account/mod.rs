@@ -14,6 +14,7 @@ pub(crate) mod limits;
 pub(crate) mod mailbox;
 pub(crate) mod name_changes;
 pub(crate) mod past_events;
+pub(crate) mod restraint;
 pub(crate) mod returned_pages;
 pub(crate) mod scripts;
 pub(crate) mod sendings;

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use candor_store::{Epoch, ReadPages, WritePages};
 
 use crate::account::mailbox::Mailbox;
-use crate::account::{accounts, aliases, directory, disk_space, limits};
+use crate::account::{accounts, aliases, directory, disk_space, limits, restraint};
 use crate::job::{Result, Stop};
 use crate::schema::{keys, records};
 use crate::{
@@ -43,8 +43,9 @@ pub(crate) fn recipient(
             )?);
         }
     }
-    if behind.is_some() || listing.naming.has_aliases {
-        return Ok(Answer::NamedRecipient {
+    let is_restrained = script.is_some() && listing.are_scripts_restrained(pages, timeline)?;
+    let answer = match behind.is_some() || listing.naming.has_aliases {
+        true => Answer::NamedRecipient {
             quota,
             script,
             identity: Box::new((
@@ -52,17 +53,20 @@ pub(crate) fn recipient(
                 listing.naming.name,
             )),
             namespace: listing.namespace,
-        });
-    }
-    Ok(Answer::Recipient {
-        quota,
-        script,
-        namespace: listing.namespace,
+        },
+        false => Answer::Recipient {
+            quota,
+            script,
+            namespace: listing.namespace,
+        },
+    };
+    Ok(match is_restrained {
+        true => Answer::RestrainedRecipient(Box::new(answer)),
+        false => answer,
     })
 }
 
-/// Whether mail for the address goes to its INBOX as it is. Until the accounts are confirmed, only the
-/// sender's node can tell whether the name is in dispute.
+/// Whether mail for the address goes to its INBOX as it is.
 pub(crate) fn require_plain_recipient(
     pages: &mut dyn ReadPages,
     address: &Address,
@@ -135,6 +139,7 @@ impl Mailbox<'_> {
         pages: &mut dyn WritePages,
         address: &Address,
         edit: &ScriptEdit,
+        timeline: Epoch,
     ) -> Result<Answer> {
         let mut scripts = self.scripts(pages)?;
         if let Some(refusal) = scripts.refusal_of(edit) {
@@ -170,6 +175,15 @@ impl Mailbox<'_> {
             }
         }
         records::put(pages, tree, keys::SCRIPTS, &scripts)?;
+        // Without an active script, the site's may include any.
+        let has_chosen_what_runs = match edit {
+            ScriptEdit::Put { name, .. } => scripts.active.is_none_or(|it| it == *name),
+            ScriptEdit::Activate { name } => name.is_some(),
+            ScriptEdit::Delete { .. } | ScriptEdit::Rename { .. } => false,
+        };
+        if has_chosen_what_runs {
+            restraint::end(pages, address, timeline)?;
+        }
         Ok(Answer::Script(Ok(Bytes::new())))
     }
 }

@@ -15,6 +15,20 @@ pub struct AccountId {
     pub(crate) created_in: Epoch,
 }
 
+impl AccountId {
+    /// For the notes of orders, which know nothing of mail.
+    pub fn to_bits(self) -> u64 {
+        u64::from(self.created_in.0) << 32 | u64::from(self.inbox.0)
+    }
+
+    pub fn from_bits(bits: u64) -> Self {
+        Self {
+            inbox: FolderId(bits as u32),
+            created_in: Epoch((bits >> 32) as u32),
+        }
+    }
+}
+
 /// No account has had so many.
 const ANY_PASSWORD_CHANGES: u32 = u32::MAX;
 

@@ -263,6 +263,8 @@ pub enum Change {
     AppendIfPlain {
         message: NewMessage,
     },
+    /// `Done`. From level 7 on.
+    OperatorsWord(super::Word),
 }
 
 pub const MAX_UIDL_PART_BYTES: usize = 128 << 10;
@@ -330,6 +332,7 @@ impl Change {
             | Self::EditNames(NameEdit::Retire { .. } | NameEdit::Renumber { .. })
             | Self::EditNames(NameEdit::RaiseAbove { .. })
             | Self::ConfirmAccounts
+            | Self::OperatorsWord(_)
             | Self::Timeline(..)
             | Self::Cold(_)
             | Self::Withdrawal(_)

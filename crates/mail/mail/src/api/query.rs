@@ -174,4 +174,8 @@ pub enum Query {
     /// `Quota`, with nothing used: the one that this deleted account had last, which a revival gives it.
     /// The refusal is `NoSuchAccount` if the address has forgotten it. From level 6 on.
     LastQuota(super::Incarnation),
+    /// `Done`, or the refusal `AccountsInDoubt` while all mail and logins wait. From level 7 on.
+    AccountsOpen,
+    /// `Restraint`. From level 7 on.
+    Restraint,
 }

@@ -155,6 +155,10 @@ pub enum Answer {
     Scanned(Box<Scanned>),
     Withdrawal(Box<WithdrawalAnswer>),
     Indexed(u32),
+    /// Whether the account's scripts are from before a forcing or a restore, and must drop and send nothing.
+    Restraint(bool),
+    /// A `Recipient` or `NamedRecipient` with such a script.
+    RestrainedRecipient(Box<Answer>),
 }
 
 /// All that POP3 lists of a message.

@@ -11,6 +11,19 @@ pub const TIMELINE_RECORD_LEVEL: u64 = 6;
 pub const ORDERS_PIECE_BYTES: usize = 64 * ORDERS_ROW_BYTES;
 pub(crate) const ORDERS_ROW_BYTES: usize = 2048;
 
+pub const OPERATORS_WORD_LEVEL: u64 = 7;
+
+/// What an operator may say after a forcing or a restore, beside confirming the accounts.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Word {
+    /// The database's accounts are right, but it may lack addresses.
+    Open,
+    /// The scripts of all the database's accounts may drop and send mail again.
+    AllowAllScripts,
+    /// Those of the request's account may.
+    AllowScript,
+}
+
 /// Each is answered `Done`. It changes nothing once the timeline is open.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum TimelineStep {

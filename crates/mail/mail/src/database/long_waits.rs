@@ -49,6 +49,7 @@ fn is_of_delivery(request: &Request) -> bool {
                 | Query::Names { .. }
                 | Query::Seen { .. }
                 | Query::Fits { .. }
+                | Query::Restraint
         ),
         Operation::Change(it) => matches!(
             it,

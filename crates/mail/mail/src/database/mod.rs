@@ -35,7 +35,7 @@ use candor_store::{Epoch, JobId, PageId, Position};
 use crate::folder::recent::Claims;
 use crate::job::{Stride, Time};
 use crate::quarantine::Quarantine;
-use crate::retention::undone_holds::{UndoneHold, UndoneHolds};
+use crate::retention::undone_holds::UndoneHolds;
 use crate::{AccountKey, Call, CommitPoint, Operation, Owner, Refusal, Reply};
 use job::Job;
 use late_changes::LateChanges;
@@ -419,7 +419,7 @@ impl Database {
             timeline: self.timeline,
             skips: self.replica.skips(),
             served_seconds: self.served.elapsed().as_secs(),
-            undone_hold: UndoneHold::Possible,
+            may_lack_holds: true,
             cluster_level: (self.cluster_level.as_ref()).map(|it| it.load(Ordering::Relaxed)),
         }
     }

@@ -37,7 +37,12 @@ pub fn change_bytes(change: &Change) -> usize {
 }
 
 pub fn reply_bytes(reply: &Reply) -> usize {
-    match &reply.answer {
+    answer_bytes(&reply.answer)
+}
+
+fn answer_bytes(answer: &Answer) -> usize {
+    match answer {
+        Answer::RestrainedRecipient(recipient) => answer_bytes(recipient),
         Answer::Content(content) => content.bytes.len(),
         Answer::Script(Ok(source))
         | Answer::NamedRecipient {

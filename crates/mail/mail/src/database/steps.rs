@@ -75,11 +75,7 @@ impl Database {
         let (start, mut time) = (self.log_end(), self.time(now));
         let job = self.jobs.get_mut(&id)?;
         let (account, operation) = (&job.call.request.account, &job.call.request.operation);
-        time.undone_hold = self.undone_holds.of(
-            self.replica.store().config().database,
-            self.timeline,
-            account,
-        );
+        time.may_lack_holds = self.undone_holds.are_possible();
         if job.share == Share::ToAsk
             && !operation.controls_access()
             // An operator needs this first, to control a renamed account's access.

@@ -44,7 +44,7 @@ impl Listing {
     /// Takes on the floor of the database's timeline. Returns whether that has changed it.
     pub fn heed_floor(&mut self, pages: &mut dyn ReadPages, timeline: Epoch) -> Result<bool> {
         // An account that has moved here in this timeline was never in those before.
-        if self.arrival.arrived_in == timeline {
+        if self.arrival.arrived_in == timeline && !self.arrival.lifts_from_own_timeline {
             return Ok(false);
         }
         let floor = timeline::floor(pages, timeline)?.map(|highest| Floor {

@@ -43,6 +43,7 @@ impl Listing {
             kicks: _,
             outbox_stops: _,
             scripts_off: _,
+            scripts_allowed_in: _,
             withdrawals: _,
             is_suspended_by_domain: _,
             namespace: _,

@@ -161,6 +161,7 @@ fn head(pages: &mut dyn ReadPages, address: &Address, now: Time) -> Result<Accou
     };
     if let Some(mut listing) = listing {
         listing.heed_floor(pages, now.timeline)?;
+        listing.take_restraint_along(pages, now.timeline)?;
         head.listing = Some(encoded(&listing));
         head.may_lack_history = doubt::may_lack_history(pages, &listing, now.timeline)?;
         head.has_long_change = match Mailbox::open(pages, address) {

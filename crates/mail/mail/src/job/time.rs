@@ -2,8 +2,6 @@
 
 use candor_store::Epoch;
 
-use crate::retention::undone_holds::UndoneHold;
-
 const SECOND_BITS: u32 = 32;
 const MAX_SECONDS: u64 = (1 << SECOND_BITS) - 1;
 
@@ -20,7 +18,7 @@ pub(crate) struct Time {
     /// The format level that every node is known to read.
     pub cluster_level: Option<u64>,
     /// Whether the request's account may have had a legal hold that its database lacks.
-    pub undone_hold: UndoneHold,
+    pub may_lack_holds: bool,
 }
 
 impl Time {

@@ -1,15 +1,15 @@
-//! What a restore compares, to find a script that was switched off or mail that was withdrawn since.
+//! What a restore compares, to find a new holder, a script that was switched off or mail that was withdrawn since.
 
 use std::ops::Bound;
 
 use candor_tree::{KeyRange, Tree, join};
 
 use super::{Answered, Offline};
-use crate::account::directory;
+use crate::account::{directory, former};
 use crate::schema::keys::HIDDEN;
 use crate::schema::{StoredId, records};
 use crate::withdrawal::key_of;
-use crate::{Address, FolderId, HiddenId, MessageKey, Uid};
+use crate::{AccountId, Address, FolderId, HiddenId, MessageKey, Uid};
 
 const LISTED_AT_ONCE: usize = 64;
 
@@ -18,12 +18,17 @@ const LISTED_AT_ONCE: usize = 64;
 pub struct OrderMarks {
     pub scripts_off: u32,
     pub withdrawals: u32,
+    /// The account itself, or the deleted one from which `user restore` has made it.
+    pub owner: AccountId,
 }
 
 impl Offline {
     pub fn order_marks(&self, account: &Address) -> Answered<OrderMarks> {
         let listing = self.attempt(|pages| directory::require(pages, account))?;
+        let id = listing.first_incarnation().account_id();
+        let line = self.attempt(|pages| former::line(pages, account))?;
         Ok(OrderMarks {
+            owner: if line.contains(&id) { line[0] } else { id },
             scripts_off: listing.scripts_off,
             withdrawals: listing.withdrawals,
         })

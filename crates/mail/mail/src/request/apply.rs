@@ -61,6 +61,12 @@ pub(super) fn apply(
         let start = Mailbox::start_of_expunge(&mailbox, pages, &plan, now)?;
         begin_at(pages, mailbox, Task::Messages(plan), start)
     };
+    // Its recipient may have been looked up before a forcing. An incarnation would show that.
+    if call.request.incarnation.is_none()
+        && matches!(change, Change::Append { .. } | Change::Deliver(_))
+    {
+        doubt::require_open(pages, now.timeline)?;
+    }
     match change {
         Change::CreateAccounts(new) => {
             let created = accounts::create(pages, new, &[], now)?;
@@ -76,6 +82,7 @@ pub(super) fn apply(
         Change::Cold(change) => cooling::apply(pages, address, change, now.epoch)?,
         Change::Withdrawal(it) => return crate::withdrawal::apply(pages, &open, it).map(Some),
         Change::ConfirmAccounts => doubt::confirm(pages, now)?,
+        &Change::OperatorsWord(word) => doubt::take(pages, address, word, now.timeline)?,
         Change::GiveUpAccounts { page, from } => giving_up::accounts(pages, *page, from, now)?,
         Change::SetPassword { hash } => accounts::set_password(pages, address, hash)?,
         Change::Rehash { from, to } => accounts::rehash(pages, address, from, to)?,
@@ -162,7 +169,9 @@ pub(super) fn apply(
         }
         &Change::GiveUpRedirect { id } => open(pages)?.unqueue(pages, id)?,
         Change::EditScripts(edit) => {
-            return open(pages)?.edit_scripts(pages, address, edit).map(Some);
+            return open(pages)?
+                .edit_scripts(pages, address, edit, now.timeline)
+                .map(Some);
         }
         &Change::NoteSeen {
             id,

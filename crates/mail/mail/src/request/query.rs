@@ -70,7 +70,15 @@ pub(crate) fn query(
             let recipient = scripts::recipient(pages, address, None, timeline);
             doubt::unless_in_doubt(pages, timeline, recipient)?
         }
-        &Query::RecipientOfAlias(id) => scripts::recipient(pages, address, Some(id), timeline)?,
+        &Query::RecipientOfAlias(id) => {
+            doubt::require_open(pages, timeline)?;
+            scripts::recipient(pages, address, Some(id), timeline)?
+        }
+        Query::AccountsOpen => doubt::require_open(pages, timeline).map(|()| Answer::Done)?,
+        Query::Restraint => {
+            let listing = directory::require(pages, address)?;
+            Answer::Restraint(listing.are_scripts_restrained(pages, timeline)?)
+        }
         &Query::Profile(id) => aliases::profile(pages, address, id, timeline)?,
         Query::ShownValidities => {
             Answer::ShownValidities(name_changes::shown(pages, address, timeline)?)

@@ -34,6 +34,7 @@ pub(crate) const BOOKING: u8 = 4;
 pub(crate) const LONG_CHANGE: u8 = 50;
 pub(crate) const CONFIRMED: &[u8] = &[5];
 pub(crate) const HIGHEST_BURIED: &[u8] = &[6];
+pub(crate) const RESTRAINING: &[u8] = &[42];
 pub(crate) const BLANKING_OWED: &[u8] = &[60];
 /// An origin has one live run. The others keep their receipts for a while, and then only a floor,
 /// which stays for good: nothing bounds how long a call may outlive its process.

@@ -13,7 +13,6 @@ use crate::folder::names;
 use crate::job::meter::WriteMeter;
 use crate::job::{Result, Stop, Time};
 use crate::message::{adjacent, flags};
-use crate::retention::undone_holds::UndoneHold;
 use crate::schema::keys::NameList;
 use crate::schema::records;
 use crate::schema::{Action, Advance, Entry, LegalHold, Listing, Named, Plan};
@@ -86,11 +85,7 @@ impl Mailbox<'_> {
         if self.is_under_legal_hold {
             return Ok(true);
         }
-        let may_be_held = match now.undone_hold {
-            UndoneHold::NeverAny => false,
-            UndoneHold::NotThisOne => doubt::is_raised(pages)?,
-            UndoneHold::Possible => !doubt::are_confirmed(pages, now.timeline)?,
-        };
+        let may_be_held = now.may_lack_holds && !doubt::are_confirmed(pages, now.timeline)?;
         if may_be_held {
             let soon = expiry::served_seconds(pages, now)?.saturating_add(1);
             expiry::schedule_at(pages, self.address, soon, now)?;

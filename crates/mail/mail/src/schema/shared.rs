@@ -58,6 +58,8 @@ record! {
         11 => salts_first_folders: bool,
         /// Level 6. See `folder::floor`.
         12 => floor: Option<Floor>,
+        /// Level 7. The account's own timeline in which its scripts may drop and send mail. See `restraint`.
+        13 => scripts_allowed_in: Epoch,
     }
 
     /// A timeline's floor of UIDVALIDITYs, as one account sees it.

@@ -171,7 +171,7 @@ layouts! {
             root: from.take::<Option<_>>()?.map(PageId),
             password_changes: from.take()?,
             suspensions: 0, kicks: 0, outbox_stops: 0, is_suspended_by_domain: false,
-            scripts_off: 0, withdrawals: 0,
+            scripts_off: 0, withdrawals: 0, scripts_allowed_in: Epoch(0),
             timeline: Epoch(from.take()?),
             access: from.last(|from| match from.take()? {
                 ACCESS_MARK => from.access(),

@@ -80,7 +80,7 @@ impl Lone {
             skips: self.skips,
             served_seconds: self.served_seconds,
             cluster_level: self.cluster_level,
-            undone_hold: crate::retention::undone_holds::UndoneHold::Possible,
+            may_lack_holds: true,
         }
     }
 

@@ -132,6 +132,7 @@ fn the_largest_listings_fit_in_one_transaction_and_do_not_spill() {
     lone.write(|pages| {
         let mut listing = crate::account::directory::require(pages, &address(ANN))?;
         (listing.scripts_off, listing.withdrawals) = (u32::MAX, u32::MAX);
+        listing.scripts_allowed_in = timeline;
         crate::account::directory::put(pages, &address(ANN), &listing)
     })
     .unwrap();

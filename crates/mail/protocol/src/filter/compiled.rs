@@ -28,6 +28,8 @@ pub(crate) struct Held {
     pub needs: Needs,
     /// Empty in the cache, since it differs between accounts.
     pub included: Vec<(ScriptName, Result<Held, Error>)>,
+    /// It is from before a forcing or a restore, and its owner may have replaced it since. False in the cache.
+    pub is_restrained: bool,
     form: Form,
     claim: Option<Arc<OwnedSemaphorePermit>>,
     /// Absent if neither it nor what it includes names folders otherwise than they are stored.
@@ -70,6 +72,7 @@ impl Held {
             form: Form::Compiled(script),
             claim: None,
             included: Vec::new(),
+            is_restrained: false,
             namespace: None,
         }
     }
@@ -235,6 +238,7 @@ impl Compiled {
             form,
             claim,
             included: Vec::new(),
+            is_restrained: false,
             namespace: None,
         };
         if held.is_compiled() {

@@ -1,24 +1,27 @@
 //! Gathers the scripts that run for an account, with all that they may include.
 
 use bytes::Bytes;
-use candor_mail::{Address, Answer, Operation, Query, Refusal};
+use candor_mail::{Address, Answer, OPERATORS_WORD_LEVEL, Operation, Query, Refusal};
 use candor_sieve::{Error, ScriptName};
 
 use super::{Held, Settings};
 use crate::MailService;
 
 impl Settings {
-    /// Those that run for an account, in their order.
+    /// Those that run for an account, in their order. Its `own` comes with whether that is restrained.
     pub(crate) async fn scripts(
         &self,
         service: &impl MailService,
         account: &Address,
-        own: Option<Bytes>,
+        own: Option<(Bytes, bool)>,
     ) -> Result<Vec<Held>, Refusal> {
         let mut scripts = Vec::from_iter(self.site_script.clone().map(Held::uncounted));
-        if let Some(source) = own {
+        if let Some((source, is_restrained)) = own {
             match Box::pin(self.compile(account, source)).await? {
-                Ok(held) => scripts.push(held),
+                Ok(mut held) => {
+                    held.is_restrained = is_restrained;
+                    scripts.push(held);
+                }
                 Err(error) => tracing::warn!(%account, %error, "a script no longer compiles"),
             }
         }
@@ -50,12 +53,13 @@ impl Settings {
         };
         // A suspended account's scripts do not run, even where the site's includes one.
         if script.is_of_site() && !own.names.is_empty() {
-            let Answer::Access(_, access, incarnation) = ask(Query::Access).await? else {
+            let Answer::Access(_, access, _) = ask(Query::Access).await? else {
                 return Err(Refusal::Unavailable);
             };
-            match access.is_suspended {
-                true => own.names.clear(),
-                false => (service.require_no_undone_lockout(account, Some(incarnation))).await?,
+            if access.is_suspended {
+                own.names.clear();
+            } else if service.level() >= OPERATORS_WORD_LEVEL {
+                script.is_restrained = ask(Query::Restraint).await? != Answer::Restraint(false);
             }
         }
         let mut wanted = script.includes().to_vec();
@@ -79,6 +83,7 @@ impl Settings {
             }
             script.included.extend(found.map(|it| (name, it)));
         }
+        script.is_restrained &= script.runs_personal_script();
         Ok(())
     }
 }

@@ -3,6 +3,7 @@
 //! | what happens | the message |
 //! |---|---|
 //! | a script fails, loops or is too costly | is kept in INBOX |
+//! | a script from before a forcing or a restore drops, rejects, redirects or answers it | is kept, and nothing is sent |
 //! | a folder is missing, or the copies don't fit | is kept in INBOX, by the active |
 //! | a script redirects or answers it | is saved first, and the account's `outbox` then sends that |
 //! | the database can't be reached; the outbox is full; the node has no memory or time for the script | gets "try again" |
@@ -16,6 +17,7 @@ mod outbox;
 mod own_addresses;
 mod pinned;
 mod relay;
+mod restraint;
 mod sending;
 mod transcript;
 mod turns;
@@ -206,6 +208,11 @@ impl Filtering {
                 remarks.has_failed = true;
                 continue;
             };
+            if script.is_restrained && restraint::apply(&mut outcome, &flags) {
+                let account = &self.account;
+                tracing::info!(%account, "a script from before a forcing or restore may not drop or send mail; the message is kept");
+                remarks.has_failed = true;
+            }
             if outcome.has_loop {
                 let account = &self.account;
                 tracing::info!(%account, "a redirect would loop, and is left out; the message is kept");

@@ -35,6 +35,7 @@ pub(super) struct Recipient {
 struct Found {
     account: Address,
     script: Option<Bytes>,
+    is_restrained: bool,
     namespace: Namespace,
     /// Its incarnation, and any new name. They are known if it has a script, or may have aliases.
     identity: Option<(Incarnation, Option<Address>)>,
@@ -59,12 +60,9 @@ impl Found {
             Some(name) if has_folder(service, &account, name).await? => name,
             _ => INBOX,
         };
-        // A forcing may have undone the order that kept an intruder's script from discarding this mail.
-        if self.script.is_some() {
-            (service.require_no_undone_lockout(&account, incarnation)).await?;
-        }
         let is_pinned = account != *asked || self.script.is_some();
-        let mut scripts = (settings.filter.scripts(service, &account, self.script)).await?;
+        let own = self.script.map(|it| (it, self.is_restrained));
+        let mut scripts = (settings.filter.scripts(service, &account, own)).await?;
         (scripts.iter_mut()).for_each(|it| it.set_namespace(&self.namespace));
         Ok(Recipient {
             incarnation: incarnation.filter(|_| is_pinned),
@@ -243,12 +241,13 @@ async fn find_with_room(
         account = alias.account;
         answer = service.ask(&account, Operation::Query(query)).await;
     }
-    let mut pinned = None;
+    let (mut pinned, mut is_restrained) = (None, unwrap_restrained(&mut answer));
     if let Ok(Answer::Recipient {
         script: Some(_), ..
     }) = answer
     {
         answer = Box::pin(ask_one_account(service, &account, &mut pinned)).await;
+        is_restrained = unwrap_restrained(&mut answer);
         // It has only just gone, and the next try will find out whether that is certain.
         if matches!(answer, Err(Refusal::NoSuchAccount)) {
             return Err(Refusal::Unavailable);
@@ -279,10 +278,20 @@ async fn find_with_room(
     Ok(Some(Found {
         account,
         script,
+        is_restrained,
         namespace,
         identity,
         has_aliases,
     }))
+}
+
+/// Leaves the recipient itself, and returns whether its script is restrained.
+fn unwrap_restrained(answer: &mut Result<Answer, Refusal>) -> bool {
+    let Ok(Answer::RestrainedRecipient(recipient)) = answer else {
+        return false;
+    };
+    *answer = Ok(std::mem::replace(recipient, Answer::Done));
+    true
 }
 
 /// A plain answer does not say whose script it brings. So this asks again, of the account that is `pinned`.

@@ -9,7 +9,7 @@ export function account(user) {
   return [
     ...place,
     fact("Logins", user.suspended ? "suspended" : "active"),
-    user.has_active_script && fact("Sieve script", user.suspended ? "held back by the suspension" : "runs"),
+    user.has_active_script && fact("Sieve script", user.suspended ? "held back by the suspension" : user.is_script_restrained ? "drops and sends nothing since a forcing or restore" : "runs"),
     fact("Messages", number(user.messages)),
     fact("Size", size(user.bytes)),
     fact("Quota", user.quota_bytes === null ? "none" : size(user.quota_bytes)),

@@ -34,7 +34,7 @@
  * @typedef {{incidents: Incident[], more: boolean, unanswered: number[], garbled: number,
  *   dropped: number}} Incidents
  * @typedef {{address: string, database: number, available: boolean, messages: ?number, bytes: ?number,
- *   suspended: ?boolean, has_active_script: ?boolean, quota_bytes: ?number, first_address?: string}} User
+ *   suspended: ?boolean, has_active_script: ?boolean, is_script_restrained?: boolean, quota_bytes: ?number, first_address?: string}} User
  * @typedef {{time: string, event: string, outcome: string, node: number, client?: string}
  *   & Record<string, unknown>} AccountEvent
  * @typedef {{events: AccountEvent[], more: boolean, unanswered: number[], name_unresolved: boolean,

@@ -49,7 +49,7 @@ impl<'a> Notes<'a> {
             Action::Withdraw => {
                 let notes = self.admin.host().order_notes();
                 let saved = notes.save_order_first(database, EVERY_ACCOUNT, self.order.clone());
-                Ok::<_, Refusal>(saved.await?.map(SavedOrder::without_turn))
+                Ok::<_, Refusal>(Some(saved.await?.without_turn()))
             }
             Action::Find | Action::Reinstate => Ok(None),
         };

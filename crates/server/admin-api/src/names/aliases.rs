@@ -83,7 +83,11 @@ pub(crate) async fn add(
     if alias == *account.name() {
         return Err(NameError::IsAccount(alias).into());
     }
-    match admin.point(&alias, &account, None).await? {
+    let is_new = admin.point(&alias, &account, None).await?;
+    if alias != account.first_address {
+        admin.note_holder(&alias).await;
+    }
+    match is_new {
         true => Ok(StatusCode::CREATED),
         false => Ok(StatusCode::NO_CONTENT),
     }
@@ -108,10 +112,10 @@ pub(crate) async fn import(
         (new.alias, result)
     });
     let mut results = stream::iter(Vec::from_iter(additions)).buffer_unordered(IMPORTED_AT_ONCE);
-    let mut imported = ImportedAliases::default();
+    let (mut imported, mut created) = (ImportedAliases::default(), Vec::new());
     while let Some((alias, result)) = results.next().await {
         match result {
-            Ok(true) => imported.created += 1,
+            Ok(true) => created.push(alias),
             Ok(false) => imported.existing += 1,
             Err(ApiError::Refused(it)) if it.is_temporary() => imported.unsure.push(alias),
             Err(error) => {
@@ -120,6 +124,8 @@ pub(crate) async fn import(
             }
         }
     }
+    imported.created = created.len();
+    admin.note_holders(&created).await;
     Ok(Json(imported))
 }
 
@@ -152,5 +158,6 @@ pub(crate) async fn delete(
         }
     };
     admin.remove_alias(&address, alias).await?;
+    admin.note_holder(&address).await;
     Ok(StatusCode::NO_CONTENT)
 }

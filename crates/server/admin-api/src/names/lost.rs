@@ -14,8 +14,10 @@ use candor_store::Epoch;
 use futures_util::TryFutureExt;
 use futures_util::future::try_join_all;
 use tokio::sync::Mutex;
+use tokio::time::timeout;
 
 use super::NameError;
+use super::spellings::PAGE_TIMEOUT;
 use crate::{Admin, ApiError};
 
 const DATABASES_AT_ONCE: usize = 64;
@@ -69,7 +71,7 @@ impl Admin {
             return Ok(());
         }
         let lost = self.names_without_alias(database).await;
-        for (name, first_address) in lost.or(Err(NameError::NamesInDoubt(database)))? {
+        for (name, first_address) in lost? {
             if let Meaning::FirstAddress(account) = self.meaning(&first_address).await?
                 && *account.name() == name
                 && self.meaning(&name).await?.into_account().is_none()
@@ -113,7 +115,7 @@ impl Admin {
             return Ok(());
         }
         let (lost, mut nameless) = (self.names_without_alias(database).await, Vec::new());
-        for (name, first_address) in lost.or(Err(NameError::NamesInDoubt(database)))? {
+        for (name, first_address) in lost? {
             if let Meaning::FirstAddress(account) = self.meaning(&first_address).await?
                 && *account.name() == name
                 && [&first_address, &name]
@@ -123,7 +125,10 @@ impl Admin {
                 // The name's own database may be in doubt too.
                 self.put_name_back(&name).await?;
                 let owner = self.meaning(&name).await?.into_account();
-                if owner.is_none_or(|it| it.first_address != first_address) {
+                // One that had been deleted needs no name. It is about to be suspended.
+                if owner.is_none_or(|it| it.first_address != first_address)
+                    && self.undeleted_account(&first_address).await?.is_none()
+                {
                     nameless.push((first_address, name));
                 }
             }
@@ -137,14 +142,14 @@ impl Admin {
     async fn names_without_alias(
         &self,
         database: DatabaseId,
-    ) -> Result<BTreeSet<(Address, Address)>, Refusal> {
+    ) -> Result<BTreeSet<(Address, Address)>, ApiError> {
         let (host, mut search) = (self.host(), self.lost_names.0.lock().await);
         if search.timelines.get(&database) != Some(&host.calls().timeline_of(database).await?) {
             let mut fresh = Search::default();
             let all = Vec::from_iter(host.layout().database_ids());
             for some in all.chunks(DATABASES_AT_ONCE) {
-                let timelines =
-                    try_join_all(some.iter().map(|&id| host.calls().timeline_of(id))).await?;
+                let read = |&id| in_time(database, id, host.calls().timeline_of(id));
+                let timelines = try_join_all(Vec::from_iter(some.iter().map(read))).await?;
                 fresh.timelines.extend(some.iter().copied().zip(timelines));
             }
             fresh.unread.extend(all.into_iter().map(|id| (id, None)));
@@ -153,7 +158,8 @@ impl Admin {
         while !search.unread.is_empty() {
             let some = Vec::from_iter(search.unread.iter().take(DATABASES_AT_ONCE));
             let reads = some.into_iter().map(|(&id, after)| {
-                first_slots_after(host, id, after.clone()).map_ok(move |it| (id, it))
+                let read = first_slots_after(host, id, after.clone());
+                in_time(database, id, read).map_ok(move |it| (id, it))
             });
             for (id, entries) in try_join_all(Vec::from_iter(reads)).await? {
                 search.take(id, entries);
@@ -161,6 +167,16 @@ impl Admin {
         }
         Ok(search.names.clone())
     }
+}
+
+/// For a call to the database `asked`.
+async fn in_time<T>(
+    database: DatabaseId,
+    asked: DatabaseId,
+    call: impl Future<Output = Result<T, Refusal>>,
+) -> Result<T, NameError> {
+    let (answer, unread) = (timeout(PAGE_TIMEOUT, call).await, asked);
+    (answer.ok().and_then(Result::ok)).ok_or(NameError::NamesInDoubt { database, unread })
 }
 
 impl Search {

@@ -12,12 +12,15 @@ mod undone;
 mod validities;
 
 use axum::http::StatusCode;
+use candor_disk::DatabaseId;
 use candor_login::{Meaning, NamedAccount, retire_name};
 use candor_mail::{Address, Alias, Answer, Change, NameEdit, Operation};
 use candor_mail::{Refusal, Reply, Request};
 use candor_protocol::MailService;
 
 use crate::{Admin, ApiError};
+
+const MAX_NAMED: usize = 10;
 
 #[derive(Debug, thiserror::Error)]
 pub enum NameError {
@@ -38,10 +41,19 @@ pub enum NameError {
     #[error("{0} is not one plain address: leave out any pattern, quotes or punctuation around it")]
     NotPlain(Address),
     #[error(
-        "database {0} may have lost login names that only other databases know, and one of those \
-         does not answer. Bring it back or force it on, and try again"
+        "database {database} may have lost login names or addresses that only other databases know, and \
+         database {unread} is offline or has lost a page of accounts. See `candor status`, and try again"
     )]
-    NamesInDoubt(candor_disk::DatabaseId),
+    NamesInDoubt {
+        database: DatabaseId,
+        unread: DatabaseId,
+    },
+    #[error(
+        "a forcing or restore has given addresses back to earlier holders, who would get their mail: {}. \
+         Do what `candor database undone` says, or name each one that is to stay so with --keep",
+        name_some(.0)
+    )]
+    ChangedHands(Vec<Address>),
     #[error(
         "a forcing or restore undid part of a rename, and a name no longer leads to its account. \
          So nobody can log in to {}. Give each a name with `candor user rename`, by the address \
@@ -50,11 +62,20 @@ pub enum NameError {
     )]
     Nameless(Vec<(Address, Address)>),
     #[error(
-        "a forcing undid the rename of {account} to {name}, and that name leads to another account now. \
-         Delete that account or alias, or give {account} another name with `candor user rename`, and \
-         confirm again"
+        "a forcing or restore undid the rename of {account} to {name}, and that name leads to another account now. \
+         Do what `candor database undone` says, or give {account} another name with `candor user rename`, \
+         and confirm again"
     )]
     Disputed { account: Address, name: Address },
+}
+
+fn name_some(addresses: &[Address]) -> String {
+    let (named, others) = addresses.split_at(addresses.len().min(MAX_NAMED));
+    let named = Vec::from_iter(named.iter().map(Address::as_str)).join(", ");
+    match others.len() {
+        0 => named,
+        more => format!("{named} and {more} more"),
+    }
 }
 
 impl NameError {
@@ -62,7 +83,7 @@ impl NameError {
         match self {
             Self::NotPlain(_) => StatusCode::BAD_REQUEST,
             Self::NoAccount(_) | Self::NoAlias(_) | Self::OnlyAlias { .. } => StatusCode::NOT_FOUND,
-            Self::NamesInDoubt(_) => StatusCode::SERVICE_UNAVAILABLE,
+            Self::NamesInDoubt { .. } => StatusCode::SERVICE_UNAVAILABLE,
             _ => StatusCode::CONFLICT,
         }
     }
@@ -155,7 +176,7 @@ impl Admin {
     }
 
     /// Makes the address lead to the account. False if it did so already.
-    async fn point(
+    pub(crate) async fn point(
         &self,
         address: &Address,
         account: &NamedAccount,

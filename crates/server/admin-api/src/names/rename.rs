@@ -50,7 +50,7 @@ pub(crate) async fn run(
 }
 
 impl Admin {
-    pub(super) async fn rename(
+    pub(crate) async fn rename(
         &self,
         account: &NamedAccount,
         to: &Address,
@@ -75,6 +75,7 @@ impl Admin {
             };
             self.withdraw_claim(account, to, is_final).await?;
         }
+        self.note_holder(to).await;
         result
     }
 

@@ -19,7 +19,7 @@ use crate::Admin;
 
 const DATABASES_AT_ONCE: usize = 64;
 /// A database that takes longer for one page of addresses is taken to be offline.
-const PAGE_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const PAGE_TIMEOUT: Duration = Duration::from_secs(5);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A restored fleet confirms its databases one after another, and needs only one pass.

@@ -1,12 +1,18 @@
-//! Saves each rename before it is applied, and repeats it if a forcing undoes it: journal/safeguards.md.
+//! Notes renames, and where addresses lead, for the list of what a forcing undoes: journal/safeguards.md.
 
-use candor_cluster::{Safeguard, Safeguards};
-use candor_disk::DatabaseId;
-use candor_login::{Meaning, NamedAccount};
-use candor_mail::{Address, Refusal};
+use std::time::Duration;
 
-use super::NameError;
+use candor_cluster::{Holder, Safeguard};
+use candor_mail::{Address, Answer, Operation, Query, Refusal};
+use candor_protocol::MailService;
+use futures_util::future::join_all;
+use tokio::time::timeout;
+
 use crate::{Admin, ApiError};
+
+/// If the coordinator takes longer, the note follows in the background.
+const NOTE_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_NOTED_OF_AN_IMPORT: usize = 64;
 
 impl Admin {
     /// Runs one of a rename's two writes, which is to the database of `address`.
@@ -17,13 +23,8 @@ impl Admin {
         write: impl Future<Output = Result<T, ApiError>>,
     ) -> Result<T, ApiError> {
         let (host, database) = (self.host(), self.host().calls().database_of(address));
-        let saved = host
-            .order_notes()
-            .save_order_first(database, address.as_str(), safeguard)
-            .await;
-        let Some(order) = saved.map_err(|it| self.explain_refused_order(it))? else {
-            return write.await;
-        };
+        let notes = host.order_notes();
+        let order = (notes.save_order_first(database, address.as_str(), safeguard)).await?;
         let result = write.await;
         let commit = match &result {
             Ok(_) => (host.calls().present_commit(database).await).or(Err(Refusal::InDoubt)),
@@ -35,45 +36,27 @@ impl Admin {
         result
     }
 
-    /// The accounts that lack a name which they were given, with that name. The oldest rename comes first.
-    /// One whose deletion was undone too is left out: the rename may have been for a later holder of its address.
-    pub(crate) async fn undone_renames(
-        &self,
-        database: DatabaseId,
-        undone: &Safeguards,
-    ) -> Result<Vec<(NamedAccount, Address)>, ApiError> {
-        let mut renames = Vec::new();
-        for note in undone.all_notes() {
-            let Safeguard::NewName(name) = &note.safeguard else {
-                continue;
-            };
-            if let Meaning::FirstAddress(account) = self.meaning(&note.account.parse()?).await?
-                && self.host().calls().database_of(&account.first_address) == database
-                && account.name().as_str() != name
-                && !undone.has_deletion_of(&note.account)
-            {
-                renames.push((account, name.parse()?));
-            }
-        }
-        Ok(renames)
+    /// After the address has been given an account or an alias, or has lost it. That stays in force if this fails.
+    pub(crate) async fn note_holder(&self, address: &Address) -> Option<()> {
+        let (calls, notes) = (self.host().calls(), self.host().order_notes());
+        let query = Operation::Query(Query::Profile(None));
+        let holder = match self.service.ask(address, query).await {
+            Ok(Answer::Profile(it)) => Holder::Account(it.incarnation.account_id().to_bits()),
+            Ok(Answer::Alias(it)) => Holder::AliasOf(it.account.to_string(), it.id.to_bits()),
+            Err(Refusal::NoSuchAccount) => Holder::Nobody,
+            _ => return None,
+        };
+        let database = calls.database_of(address);
+        let committed = calls.present_commit(database).await.ok()?;
+        let note = notes.note_holder(address, holder, committed)?;
+        _ = timeout(NOTE_TIMEOUT, notes.await_saved_note(database, &note)).await;
+        Some(())
     }
 
-    /// It deletes nothing. So if the name has gone back to another owner, the operator must choose.
-    pub(crate) async fn repeat_saved_renames(&self, database: DatabaseId) -> Result<(), ApiError> {
-        let undone = self
-            .host()
-            .order_notes()
-            .all_undone_safeguards(database)
-            .await?;
-        for (account, name) in self.undone_renames(database, &undone).await? {
-            let owner = self.meaning(&name).await?.into_account();
-            if owner.is_some_and(|it| it.first_address != account.first_address) {
-                let account = account.first_address;
-                return Err(NameError::Disputed { account, name }.into());
-            }
-            self.rename(&account, &name).await?;
-            tracing::warn!(account = %account.first_address, %name, "repeated a rename that was undone");
+    /// For an import. A large one leaves no notes, since each is a write to the coordinator.
+    pub(crate) async fn note_holders(&self, addresses: &[Address]) {
+        if addresses.len() <= MAX_NOTED_OF_AN_IMPORT {
+            join_all(addresses.iter().map(|it| self.note_holder(it))).await;
         }
-        Ok(())
     }
 }

@@ -3,7 +3,7 @@
 use candor_store::{Epoch, Position};
 use serde::{Deserialize, Serialize};
 
-use super::{Safeguard, SafeguardNote, Safeguards};
+use super::{Holder, Safeguard, SafeguardNote, Safeguards};
 
 const MAX_OPEN: usize = 256;
 /// Each must reach the coordinator, or its order stays open there.
@@ -36,6 +36,14 @@ impl BegunOrder {
         self.outcome == OrderOutcome::Open
     }
 
+    /// The order has been lifted since, or the address has got a new account, for which it was not meant.
+    fn is_ended_by(&self, later: &SafeguardNote) -> bool {
+        let is_new_account = matches!(later.holder(), Some(Holder::Account(_)));
+        later.commit > self.note.commit
+            && later.account == self.note.account
+            && (is_new_account || (later.is_lifted && later.replaces(&self.note)))
+    }
+
     /// A deletion ends a rename too, or a forcing would repeat that for the address's next holder.
     fn supersedes(&self, earlier: &Self) -> bool {
         let ends_rename = self.note.safeguard == Safeguard::Deletion
@@ -49,8 +57,8 @@ impl BegunOrder {
 
 impl Safeguards {
     /// Returns false if open orders had to be left out.
-    pub(super) fn merge_begun(&mut self, other: &[BegunOrder]) -> bool {
-        for new in other {
+    pub(super) fn merge_begun(&mut self, other: &Self) -> bool {
+        for new in &other.begun {
             match self.begun.iter_mut().find(|it| it.id == new.id) {
                 Some(old) => old.outcome = old.outcome.max(new.outcome),
                 None => self.begun.push(new.clone()),
@@ -60,6 +68,7 @@ impl Safeguards {
         let (mut open, mut ended): (Vec<_>, _) =
             self.begun.drain(..).partition(BegunOrder::is_open);
         open.retain(|old| !ended.iter().any(|it| it.supersedes(old)));
+        open.retain(|old| !self.notes.iter().any(|it| old.is_ended_by(it)));
         let has_all = open.len() <= MAX_OPEN;
         for (orders, limit) in [(&mut open, MAX_OPEN), (&mut ended, MAX_ENDED)] {
             orders.drain(..orders.len().saturating_sub(limit));
@@ -136,6 +145,30 @@ mod tests {
             entries[0].begun[0].note.safeguard = Safeguard::NewName("anna@example.org".into());
             entries[1].begun[0].note.safeguard = Safeguard::Deletion;
             assert_eq!(undone_after(&entries), undone);
+        }
+    }
+
+    #[test]
+    fn an_order_that_never_ended_outlasts_neither_its_lifting_nor_its_account() {
+        let later = |safeguard, is_lifted, position| Safeguards {
+            notes: vec![SafeguardNote {
+                commit: (Epoch(3), Position(position)),
+                is_lifted,
+                ..SafeguardNote::undone_by_restore("ann@example.org".into(), safeguard)
+            }],
+            ..Safeguards::default()
+        };
+        let added = Safeguard::LeadsTo(Holder::Account(7));
+        for (other, stays_open) in [
+            (later(Safeguard::Suspension, true, 200), false),
+            (later(Safeguard::Suspension, true, 100), true),
+            (later(Safeguard::LegalHold, true, 200), true),
+            (later(added.clone(), false, 200), false),
+            (later(added, false, 100), true),
+        ] {
+            let mut all = begun(1, 100, OrderOutcome::Open);
+            all.merge(&other);
+            assert_eq!(!all.begun.is_empty(), stays_open, "{other:?}");
         }
     }
 

@@ -15,6 +15,7 @@ use super::records::Record;
 use super::{BegunOrder, Coordinator, CoordinatorError, DomainLimits, UnbrokenRun};
 
 const MAX_NOTES: usize = 64;
+const MAX_HOLDERS: usize = 64;
 const MAX_INHERITED_NOTES: usize = 4 * MAX_NOTES;
 const MAX_DROPPED_EPOCHS: usize = 16;
 
@@ -46,6 +47,18 @@ pub enum Safeguard {
     ScriptOff,
     /// Level 6. The message with this order was withdrawn. Its note is for [`EVERY_ACCOUNT`].
     Withdrawal(String),
+    /// Level 7. The note's address has led there since. Each timeline keeps its own last one.
+    LeadsTo(Holder),
+}
+
+/// Who gets the mail of an address. A number is the id of an account.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Holder {
+    Nobody,
+    Account(u64),
+    /// With that account's first address.
+    AliasOf(String, u64),
 }
 
 impl Safeguard {
@@ -103,14 +116,38 @@ impl SafeguardNote {
     }
 
     pub(super) fn replaces(&self, earlier: &Self) -> bool {
-        self.account == earlier.account
-            && (self.safeguard == earlier.safeguard || self.safeguard.covers(&earlier.safeguard))
+        self.is_of_kind(earlier)
+            || (self.account == earlier.account && self.safeguard.covers(&earlier.safeguard))
+    }
+
+    pub fn holder(&self) -> Option<&Holder> {
+        match &self.safeguard {
+            Safeguard::LeadsTo(holder) => Some(holder),
+            _ => None,
+        }
+    }
+
+    pub(super) fn is_undone_by_restore(&self) -> bool {
+        self.commit == BEFORE_RESTORE
+    }
+
+    pub(super) fn is_of_later_timeline(&self, other: &Self) -> bool {
+        self.commit.0.starts_timeline(other.commit.0)
+    }
+
+    /// A record has only the last note of each kind.
+    fn is_of_kind(&self, other: &Self) -> bool {
+        self.account == other.account
+            && match self.holder().and(other.holder()) {
+                Some(_) => !self.is_of_later_timeline(other) && !other.is_of_later_timeline(self),
+                None => self.safeguard == other.safeguard,
+            }
     }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Safeguards {
-    /// The last of each account and kind, oldest first.
+    /// The last of each account and kind. The orders come oldest first, and then the holders.
     pub notes: Vec<SafeguardNote>,
     /// An order up to one of these commits may have no note. There is at most one for each epoch.
     pub dropped: Vec<Commit>,
@@ -123,9 +160,6 @@ pub struct Safeguards {
     /// How many other records have the notes of a restore that did not fit into this one.
     #[serde(default)]
     pub further_parts: usize,
-    /// A hold may be undone without a note, though logins need not wait.
-    #[serde(default)]
-    pub may_lack_holds: bool,
     /// Level 6.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub begun: Vec<BegunOrder>,
@@ -135,6 +169,9 @@ pub struct Safeguards {
     /// Level 6. Only in what a restore hands in. The coordinator keeps them in the domains' own records.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub domain_limits: Vec<(String, DomainLimits)>,
+    /// Only beside undone orders: the notes of holders that the log has.
+    #[serde(skip)]
+    pub kept_holders: Vec<SafeguardNote>,
 }
 
 fn is_zero(number: &u32) -> bool {
@@ -146,20 +183,13 @@ impl Record for Safeguards {
 }
 
 impl Safeguards {
-    /// They must fit into one value in etcd, which each login reads until the accounts are confirmed.
+    /// They must fit into one value in etcd.
     const MAX_UNDONE_BY_RESTORE: usize = 512;
 
     /// For a database that may lack any order. No log has this commit.
     pub fn unknown() -> Self {
         Self {
             dropped: vec![(Epoch(u32::MAX), Position(u64::MAX))],
-            ..Self::default()
-        }
-    }
-
-    pub fn unknown_holds() -> Self {
-        Self {
-            may_lack_holds: true,
             ..Self::default()
         }
     }
@@ -172,14 +202,10 @@ impl Safeguards {
     /// Notes may come late or twice. The later commit wins.
     pub fn merge(&mut self, other: &Self) {
         self.further_parts = self.further_parts.max(other.further_parts);
-        self.may_lack_holds |= other.may_lack_holds;
         self.forgotten_validities = self.forgotten_validities.max(other.forgotten_validities);
         for new in &other.notes {
             self.inherited.retain(|it| !new.replaces(it));
-            let is_same = |it: &&mut SafeguardNote| {
-                it.account == new.account && it.safeguard == new.safeguard
-            };
-            match self.notes.iter_mut().find(is_same) {
+            match self.notes.iter_mut().find(|it| it.is_of_kind(new)) {
                 Some(old) if old.commit > new.commit => {}
                 Some(old) if old.commit == new.commit && old.name > new.name => {}
                 Some(old) => old.clone_from(new),
@@ -193,16 +219,30 @@ impl Safeguards {
             !later.any(|it| it.safeguard.covers(&old.safeguard))
         });
         self.notes.sort_by_key(|it| it.commit);
-        let (restored, given): (Vec<_>, _) = self
-            .notes
-            .drain(..)
-            .partition(|it| it.commit == BEFORE_RESTORE);
-        for (mut notes, limit) in [(restored, Self::MAX_UNDONE_BY_RESTORE), (given, MAX_NOTES)] {
+        let newest = self.notes.last().cloned();
+        let mut groups = [
+            Self::MAX_UNDONE_BY_RESTORE,
+            MAX_NOTES,
+            MAX_HOLDERS,
+            MAX_HOLDERS,
+        ]
+        .map(|limit| (Vec::new(), limit));
+        for note in self.notes.drain(..) {
+            // New addresses push out no lockout, and those that are added again none that a forcing has undone.
+            let group = match (note.holder(), &newest) {
+                _ if note.is_undone_by_restore() => 0,
+                (None, _) => 1,
+                (_, Some(newest)) if newest.is_of_later_timeline(&note) => 2,
+                _ => 3,
+            };
+            groups[group].0.push(note);
+        }
+        for (mut notes, limit) in groups {
             let oldest = ..notes.len().saturating_sub(limit);
             (self.dropped).extend(notes.drain(oldest).map(|it| it.commit));
             self.notes.append(&mut notes);
         }
-        if !self.merge_begun(&other.begun) {
+        if !self.merge_begun(other) {
             self.dropped.extend(Self::unknown().dropped);
         }
         self.dropped.extend(&other.dropped);
@@ -225,23 +265,8 @@ impl Safeguards {
         self.notes.iter().chain(&self.inherited)
     }
 
-    fn deletions_of<'a>(&'a self, account: &'a str) -> impl Iterator<Item = &'a SafeguardNote> {
-        (self.all_notes())
-            .filter(move |it| it.account == account && it.safeguard == Safeguard::Deletion)
-    }
-
-    pub fn has_deletion_of(&self, account: &str) -> bool {
-        self.deletions_of(account).next().is_some()
-    }
-
-    /// Whether the note's account was deleted with that order or after it.
-    pub fn has_later_deletion(&self, note: &SafeguardNote) -> bool {
-        (self.deletions_of(&note.account)).any(|it| it.commit >= note.commit)
-    }
-
     pub fn remove(&mut self, other: &Self) {
         self.further_parts = self.further_parts.saturating_sub(other.further_parts);
-        self.may_lack_holds &= !other.may_lack_holds;
         self.inherited.retain(|it| !other.inherited.contains(it));
         self.notes.retain(|it| !other.notes.contains(it));
         self.begun.retain(|it| !other.begun.contains(it));
@@ -274,7 +299,6 @@ impl Coordinator {
         let run = self.present_run().await?;
         self.restore_domains(&undone.domain_limits).await?;
         if undone.notes.len() > Safeguards::MAX_UNDONE_BY_RESTORE {
-            undone.dropped.push(BEFORE_RESTORE);
             let excess = undone.notes.split_off(Safeguards::MAX_UNDONE_BY_RESTORE);
             for part in excess.chunks(Safeguards::MAX_UNDONE_BY_RESTORE) {
                 let key = self.part_key(database, undone.further_parts);

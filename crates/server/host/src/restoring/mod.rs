@@ -76,8 +76,6 @@ pub struct RestoreSource {
     pub bounds: RestoreBounds,
     pub accepts_loss: bool,
     pub settle_work_under_way: Settle,
-    /// Otherwise it may lack any new password or suspension, so logins wait for the operator.
-    pub has_every_order: bool,
     pub find_undone: FindUndone,
     pub left_empty: BTreeSet<DatabaseId>,
     /// It is deleted once the node has all its copies.
@@ -278,7 +276,7 @@ impl Restoring {
         let (mut report, mut undone) = if source.left_empty.contains(&id) {
             self.runtime.block_on(history.leave_empty(config, &disks))?;
             let why = "it is empty, since the archive has nothing of it for that time";
-            (vec![why.to_owned()], Safeguards::unknown_holds())
+            (vec![why.to_owned()], Safeguards::default())
         } else {
             let restored = self.runtime.block_on(restore)?;
             let settled = self
@@ -310,9 +308,6 @@ impl Restoring {
             let (limits, lost) = (self.runtime).block_on(crate::archived_domain_limits(history))?;
             undone.domain_limits = limits;
             report.extend(lost);
-        }
-        if !source.has_every_order {
-            undone.dropped = Safeguards::unknown().dropped;
         }
         let validities =
             ValidityMarks::after_restore(&self.runtime.block_on(history.validity_notes())?);

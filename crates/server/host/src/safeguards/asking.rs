@@ -1,4 +1,4 @@
-//! What nodes ask each other about their notes of orders, from level 6 on.
+//! What nodes ask each other about their notes of orders.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -54,12 +54,8 @@ impl OrderNotes {
             }
             Ask::Kept => {
                 self.read_unsaved().await.ok()?;
-                let first = self.notes.first_commits.lock().get(&database).copied();
-                serde_json::to_vec(&KeptOrders {
-                    unsaved: self.unsaved_safeguards(database),
-                    first_commit: first.map(|it| it.0),
-                    earlier_removals: first.map_or(0, |it| it.1),
-                })
+                let unsaved = self.unsaved_safeguards(database);
+                serde_json::to_vec(&KeptOrders { unsaved })
             }
             Ask::UndoneByRestore => serde_json::to_vec(&self.own_undone_by_restore(database).await),
         };

@@ -7,7 +7,7 @@ use candor_replica::NotedCommit;
 use candor_store::Epoch;
 
 use super::OrderNotes;
-use super::completeness::unavailable;
+use super::renewal::unavailable;
 
 /// In a young database an account can have made more folders than seconds have passed.
 const LEAD_OVER_CLOCK: u32 = 1 << 16;

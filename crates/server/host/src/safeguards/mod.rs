@@ -1,14 +1,12 @@
-//! Finds the orders that a forcing or a restore has undone, among those that lock somebody out or
-//! hold mail: journal/safeguards.md. This gathers the facts, and `candor_cluster`'s `order_rules` decides.
+//! Finds the orders that a forcing or a restore has undone: journal/safeguards.md. The list may lack some, so
+//! nothing opens by it: all waits for the operator. This gathers the facts, and `candor_cluster`'s `order_rules` decides.
 
 mod asking;
-mod completeness;
-mod disputed_names;
 mod files;
 mod forgetting;
-mod holds;
 mod noting;
 mod opening;
+mod renewal;
 mod restored;
 mod saving_first;
 
@@ -16,10 +14,10 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
-use candor_cluster::{Commit, LoginTarget, Safeguards, UnbrokenRun};
+use candor_cluster::{Safeguards, UnbrokenRun};
 use candor_disk::DatabaseId;
 use candor_mail::{
-    Address, Answer, CommitPoint, Incarnation, Operation, Query, Refusal, UndoneHolds,
+    Answer, CommitPoint, OPERATORS_WORD_LEVEL, Operation, Query, Refusal, UndoneHolds,
 };
 use candor_store::Epoch;
 use tokio::sync::{Mutex, Semaphore, watch};
@@ -35,9 +33,6 @@ pub(crate) use noting::safeguard_of;
 pub use opening::undone_by_restore_in;
 pub use restored::{FindUndone, RestoredCopy, UndoneOrders};
 pub use saving_first::SavedOrder;
-
-/// Data of a lower level has orders that were never noted.
-pub const SAFEGUARDS_LEVEL: u64 = 5;
 
 pub type NotesByDatabase = BTreeMap<DatabaseId, Safeguards>;
 
@@ -57,15 +52,12 @@ pub(crate) struct Notes {
     unsaved: watch::Sender<NotesByDatabase>,
     /// What [`NotesFile::Unsaved`] holds. `None` until it has been read.
     on_disk: Mutex<Option<NotesByDatabase>>,
-    /// Each with the count of removals before it. See [`candor_cluster::KeptOrders`].
-    first_commits: parking_lot::Mutex<BTreeMap<DatabaseId, (Commit, usize)>>,
     /// The coordinator's, as this process first saw it.
     first_run: OnceLock<UnbrokenRun>,
     /// Held while [`NotesFile::UndoneByRestore`] is changed.
     changing_undone: Mutex<()>,
     /// One for each order between its saving and its end.
     turns: Arc<Semaphore>,
-    disputes: parking_lot::Mutex<disputed_names::KnownDisputes>,
     pub undone_holds: Arc<UndoneHolds>,
 }
 
@@ -75,11 +67,9 @@ impl Notes {
             data_folder: data_folder.into(),
             unsaved: Default::default(),
             on_disk: Default::default(),
-            first_commits: Default::default(),
             first_run: Default::default(),
             changing_undone: Default::default(),
             turns: Arc::new(Semaphore::new(saving_first::MAX_ORDERS_AT_ONCE)),
-            disputes: Default::default(),
             undone_holds: Arc::default(),
         }
     }
@@ -89,23 +79,16 @@ pub(crate) async fn keep(order_notes: Arc<OrderNotes>) {
     tokio::join!(
         noting::keep_saving(&order_notes),
         noting::keep_on_disk(&order_notes),
-        saving_first::learn_first_commits(&order_notes),
-        completeness::keep_renewing(&order_notes),
+        renewal::keep_renewing(&order_notes),
         restored::keep_until_confirmed(&order_notes),
-        holds::keep_telling(&order_notes),
-        disputed_names::keep_logging(&order_notes),
     );
 }
 
 impl NodeState {
     /// Whether it has ever been forced or restored, as of this node's last call to it.
     pub fn has_gone_back(&self, database: DatabaseId) -> bool {
-        self.last_epoch(database).starts_timeline(Epoch(0))
-    }
-
-    fn last_epoch(&self, database: DatabaseId) -> Epoch {
-        self.route(database)
-            .read(|it| it.epoch().max(it.confirmed().epoch))
+        let last_epoch = (self.route(database)).read(|it| it.epoch().max(it.confirmed().epoch));
+        last_epoch.starts_timeline(Epoch(0))
     }
 }
 
@@ -117,34 +100,40 @@ impl Calls {
             answer => answer.map(|_| false),
         }
     }
+
+    /// Refuses between a forcing or a restore and the operator's word, while all mail and logins wait.
+    pub async fn require_open(&self, database: DatabaseId) -> Result<(), Refusal> {
+        if !self.node.has_gone_back(database) {
+            return Ok(());
+        }
+        let query = Operation::Query(match self.node.level() >= OPERATORS_WORD_LEVEL {
+            true => Query::AccountsOpen,
+            false => Query::AccountsConfirmed,
+        });
+        self.ask_database(database, query).await.map(drop)
+    }
 }
 
 impl OrderNotes {
-    /// With those that no login needs to know of, since all wait.
+    pub fn set_has_had_holds(&self, has_had_holds: bool) {
+        self.notes.undone_holds.set_has_had_any(has_had_holds);
+    }
+
+    /// With those of a restore that did not fit into the database's record.
     pub async fn all_undone_safeguards(&self, database: DatabaseId) -> Result<Safeguards, Refusal> {
         let mut undone = self.undone_safeguards(database).await?;
         if undone.further_parts > 0 {
             let further = self.node.coordinator.further_notes(database).await;
-            undone
-                .notes
-                .extend(further.map_err(completeness::unavailable)?);
+            undone.notes.extend(further.map_err(renewal::unavailable)?);
         }
         Ok(undone)
     }
 
     /// The orders that the log of a database in doubt lacks.
-    pub async fn undone_safeguards(&self, database: DatabaseId) -> Result<Safeguards, Refusal> {
+    async fn undone_safeguards(&self, database: DatabaseId) -> Result<Safeguards, Refusal> {
         let unsaved = self.unsaved_safeguards(database);
         let mut noted = self.saved_safeguards(database).await?;
         noted.merge(&unsaved);
-        self.missing_from_log(database, noted).await
-    }
-
-    async fn missing_from_log(
-        &self,
-        database: DatabaseId,
-        noted: Safeguards,
-    ) -> Result<Safeguards, Refusal> {
         let point = |(epoch, position)| CommitPoint { epoch, position };
         let query = Operation::Query(Query::MissingCommits(noted.commits().map(point).collect()));
         let Answer::MissingCommits(missing) = self.calls.ask_database(database, query).await?
@@ -161,28 +150,5 @@ impl OrderNotes {
             return Ok(Safeguards::default());
         }
         self.undone_safeguards(database).await
-    }
-
-    /// Refuses while the address may lack an order that locked somebody out of it. `incarnation` is
-    /// absent for a name that a rename has given to an account of another address.
-    pub async fn require_no_undone_lockout(
-        &self,
-        address: &Address,
-        incarnation: Option<Incarnation>,
-    ) -> Result<(), Refusal> {
-        let database = self.calls.database_of(address);
-        let undone = self.unconfirmed_orders(database).await?;
-        let epoch = self.node.last_epoch(database);
-        let target = match incarnation {
-            None => LoginTarget::Elsewhere,
-            Some(it) if it.is_in_first_timeline() && !epoch.starts_timeline(it.created_in()) => {
-                LoginTarget::New
-            }
-            Some(_) => LoginTarget::Older,
-        };
-        match undone.bars_login(address.as_str(), target) {
-            true => Err(Refusal::AccountsInDoubt),
-            false => Ok(()),
-        }
     }
 }

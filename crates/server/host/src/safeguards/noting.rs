@@ -4,9 +4,11 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use candor_cluster::{Safeguard, SafeguardNote, Safeguards};
+use candor_cluster::{Holder, Safeguard, SafeguardNote, Safeguards};
 use candor_disk::DatabaseId;
-use candor_mail::{AccessEdit, Address, Change, CommitPoint, RetentionChange};
+use candor_mail::{
+    AccessEdit, Address, Change, CommitPoint, OPERATORS_WORD_LEVEL, RetentionChange,
+};
 use futures_util::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
 
@@ -60,6 +62,26 @@ impl OrderNotes {
             name: name.map(Address::to_string),
         };
         self.add_unsaved(database, vec![note.clone()]);
+        Some(note)
+    }
+
+    /// After an address has been given an account or an alias, or has lost it.
+    /// Returns the note, which is saved in the background.
+    pub fn note_holder(
+        &self,
+        address: &Address,
+        holder: Holder,
+        committed: CommitPoint,
+    ) -> Option<SafeguardNote> {
+        (self.node.level() >= OPERATORS_WORD_LEVEL).then_some(())?;
+        let note = SafeguardNote {
+            account: address.to_string(),
+            safeguard: Safeguard::LeadsTo(holder),
+            is_lifted: false,
+            commit: (committed.epoch, committed.position),
+            name: None,
+        };
+        self.add_unsaved(self.calls.database_of(address), vec![note.clone()]);
         Some(note)
     }
 

@@ -1,7 +1,7 @@
 //! Has a forced or restored database log what its new timeline inherits: journal/timeline-record.md.
 
 use bytes::Bytes;
-use candor_cluster::{Safeguards, TakenNames};
+use candor_cluster::Safeguards;
 use candor_disk::DatabaseId;
 use candor_mail::{Answer, Change, ORDERS_PIECE_BYTES, Operation, Query, Refusal};
 use candor_mail::{TIMELINE_RECORD_LEVEL, TimelineReport, TimelineStep, ValidityMark};
@@ -11,20 +11,9 @@ use super::OrderNotes;
 use super::asking::Ask;
 
 /// The orders in a timeline's record, which holds this as JSON until the accounts are confirmed.
-#[derive(Serialize, Deserialize)]
-pub(super) struct LoggedOrders {
+#[derive(Default, Serialize, Deserialize)]
+struct LoggedOrders {
     undone_by_restore: Option<Safeguards>,
-    /// `None` if any name may have gone back to an earlier owner.
-    pub taken_names: Option<TakenNames>,
-}
-
-impl Default for LoggedOrders {
-    fn default() -> Self {
-        Self {
-            undone_by_restore: None,
-            taken_names: Some(TakenNames::new()),
-        }
-    }
 }
 
 /// What a restore had undone, from the whole list in a timeline's record.
@@ -48,7 +37,9 @@ impl OrderNotes {
         }
         let marks = self.node.certain_validity_marks().await?;
         let mark = ValidityMark(marks.given_up);
-        let orders = self.orders_to_log(database, marks.has_had_renames).await?;
+        // Without any, the record keeps those of the earlier timeline.
+        let undone_by_restore = self.gather_undone_by_restore(database).await?;
+        let orders = (undone_by_restore.is_some()).then_some(LoggedOrders { undone_by_restore });
         let json = orders.map(|it| serde_json::to_vec(&it).expect("notes can be encoded"));
         let pieces = json.iter().flat_map(|it| it.chunks(ORDERS_PIECE_BYTES));
         let mut steps = Vec::from_iter(pieces.zip(0..).map(|(bytes, piece)| {
@@ -62,28 +53,6 @@ impl OrderNotes {
             self.calls.ask_database(database, change).await?;
         }
         Ok(())
-    }
-
-    /// `None` leaves those of the earlier timeline in the record.
-    async fn orders_to_log(
-        &self,
-        database: DatabaseId,
-        has_had_renames: bool,
-    ) -> Result<Option<LoggedOrders>, Refusal> {
-        let mut orders = LoggedOrders {
-            undone_by_restore: self.gather_undone_by_restore(database).await?,
-            ..LoggedOrders::default()
-        };
-        if orders.undone_by_restore.is_none() {
-            if !has_had_renames {
-                return Ok(None);
-            }
-            let earlier = self.logged_orders(database).await?;
-            orders.undone_by_restore = earlier.and_then(|it| it.undone_by_restore);
-        }
-        let restored = orders.undone_by_restore.as_ref();
-        orders.taken_names = self.gather_taken_names(database, restored).await?;
-        Ok(Some(orders))
     }
 
     /// A restore leaves them with the nodes of the database's copies.
@@ -110,19 +79,13 @@ impl OrderNotes {
         &self,
         database: DatabaseId,
     ) -> Result<Option<Safeguards>, Refusal> {
-        if self.node.level() < TIMELINE_RECORD_LEVEL {
-            return Ok(None);
-        }
         self.open_timeline(database).await?;
         let logged = self.logged_orders(database).await?;
         Ok(logged.and_then(|it| it.undone_by_restore))
     }
 
     /// Those of the latest record. `None` if they are lost.
-    pub(super) async fn logged_orders(
-        &self,
-        database: DatabaseId,
-    ) -> Result<Option<LoggedOrders>, Refusal> {
+    async fn logged_orders(&self, database: DatabaseId) -> Result<Option<LoggedOrders>, Refusal> {
         let (mut json, mut piece) = (Vec::new(), 0);
         loop {
             let report = self.timeline_report(database, Some(piece)).await?;

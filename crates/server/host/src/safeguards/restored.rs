@@ -15,7 +15,7 @@ use candor_store::Config;
 use futures_util::future::{LocalBoxFuture, join_all};
 
 use super::OrderNotes;
-use super::completeness::unavailable;
+use super::renewal::unavailable;
 use super::{NotesByDatabase, NotesFile};
 
 const LOOK_FOR_CONFIRMATION_EVERY: Duration = Duration::from_secs(5);

@@ -130,16 +130,14 @@ impl<Service: MailService> Gate<Service> {
         let meaning = Meaning::of(&self.service, name).await;
         let account = meaning.or(Err(Denial::Unavailable))?.into_account();
         let account = account.filter(|it| it.name() == name);
-        if let Some(it) = &account {
-            let (address, incarnation) = (&it.first_address, it.profile.incarnation);
-            let check = self
-                .service
-                .require_no_undone_lockout(address, Some(incarnation));
-            check.await.or(Err(Denial::Unavailable))?;
-            if address != name {
-                let check = self.service.require_no_undone_lockout(name, None);
-                check.await.or(Err(Denial::Unavailable))?;
-            }
+        // A forcing or a restore may have undone a lockout, or the name's passing to another person.
+        let first_address = account.as_ref().map(|it| &it.first_address);
+        for address in first_address
+            .filter(|&it| it != name)
+            .into_iter()
+            .chain([name])
+        {
+            (self.service.require_open(address).await).or(Err(Denial::Unavailable))?;
         }
         Ok(account)
     }

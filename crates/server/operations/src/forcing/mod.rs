@@ -95,7 +95,6 @@ pub async fn force(
             .await?;
         give_up_marked_validities(overseer).await?;
         report.activated = Some(activate(host, database, &report.loss, floor).await?);
-        host.order_notes().log_taken_names(database).await;
     }
     Ok(report)
 }

@@ -26,19 +26,16 @@ impl<'a> OrderKeeper<'a> {
         Self { host, coordinator }
     }
 
-    /// If an order may have no note, all logins will wait for the operator.
     pub(crate) async fn keep_orders_through_forcing(
         &self,
         forced: DatabaseId,
         loss: &Loss,
     ) -> Result<(), OperationError> {
         let run = self.coordinator.present_run().await?;
-        let (nodes, answers) = self.host.order_notes().gather_kept_orders(forced).await;
+        let answers = self.host.order_notes().gather_kept_orders(forced).await;
         let forcing = Forcing {
             run,
             last_epoch: loss.published_epoch.max(loss.kept_epoch),
-            nodes,
-            removals: self.host.node().removals(),
             answers: &answers,
         };
         let doubt = |noted: &mut Safeguards| noted.prepare_forcing(&forcing);

@@ -9,6 +9,7 @@ use candor_host::{RestoredCopy, UndoneOrders};
 use candor_login::EXTERNAL;
 use candor_mail::Address;
 
+use super::holders::Use;
 use super::other_logs::{self, OtherLog, Parting};
 use super::{
     AccountState, Latest, RestoredPages, addresses, alias_at, slots, snapshot, unless_damaged,
@@ -30,7 +31,7 @@ pub async fn find_undone(copy: RestoredCopy<'_>) -> Result<UndoneOrders, Archive
             undone.orders = Safeguards::unknown();
             undone
                 .report
-                .push("its logins wait, since its accounts cannot be listed".into());
+                .push("it may lack any later order, since its accounts cannot be listed".into());
             break;
         };
         let database = copy.config.database;
@@ -39,7 +40,7 @@ pub async fn find_undone(copy: RestoredCopy<'_>) -> Result<UndoneOrders, Archive
             Err(error) if error.is_outage() => return Err(error),
             Err(error) => {
                 undone.report.push(format!(
-                    "its logins wait, since later passwords and suspensions cannot be read: {error}"
+                    "it may lack later passwords and suspensions, which cannot be read: {error}"
                 ));
                 orders
                     .for_accounts
@@ -51,11 +52,12 @@ pub async fn find_undone(copy: RestoredCopy<'_>) -> Result<UndoneOrders, Archive
         .for_accounts
         .iter()
         .chain(&orders.for_names)
+        .filter(|it| !matches!(it.1, Safeguard::LeadsTo(_) | Safeguard::NewName(_)))
         .map(|it| (&it.0, it.1 == Safeguard::Unknown));
-    let do_all_wait = !undone.report.is_empty();
+    let may_all_lack_some = !undone.report.is_empty();
     for (account, is_unknown) in BTreeSet::from_iter(named) {
         let lack = match is_unknown {
-            true if do_all_wait => continue,
+            true if may_all_lack_some => continue,
             true => {
                 "may lack a later password, revocation or deletion. Repeat any before you confirm"
             }
@@ -79,7 +81,7 @@ pub async fn find_undone(copy: RestoredCopy<'_>) -> Result<UndoneOrders, Archive
         .chain(orders.for_accounts.into_iter().map(note))
         .chain(for_names)
         .collect();
-    let lacks = |order| format!("its logins wait, since it lacks the later withdrawal {order}");
+    let lacks = |order| format!("it lacks the later withdrawal {order}");
     undone.report.extend(undone.orders.withdrawals().map(lacks));
     earlier_restore::add_unconfirmed(&mut restored, copy.history, &mut undone).await?;
     Ok(undone)
@@ -127,6 +129,14 @@ async fn compare(
             continue;
         };
         let (then, now) = (then.as_ref(), now.as_ref());
+        if let Some(used) = restored.read(|it| Use::read(it, address))
+            && !address.is_of_spelling_note()
+        {
+            let changes = used.changes_to(&latest.use_of(address).await?, address, now);
+            if !changes.is_empty() && earlier.was_so_at_parting(address, &used).await? {
+                (undone.for_accounts).extend(changes.into_iter().map(|it| (address.clone(), it)));
+            }
+        }
         if then.is_none() && now.is_none() {
             let orders = orders_for_name(restored, &mut latest, address).await;
             // Damage in another database must not hide the orders of this one's accounts.
@@ -238,6 +248,22 @@ impl<'a> Earlier<Latest<'a>> {
         Ok(Self::AfterParting(oldest))
     }
 
+    /// Then it is the other log that has changed the address.
+    async fn was_so_at_parting(
+        &mut self,
+        address: &Address,
+        used: &Use,
+    ) -> Result<bool, ArchiveError> {
+        Ok(match self {
+            Self::AsRestored => true,
+            Self::AtParting(None) => *used == Use::Unused,
+            Self::AfterParting(None) => false,
+            Self::AtParting(Some(all)) | Self::AfterParting(Some(all)) => {
+                unless_damaged(all.use_of(address).await)?.as_ref() == Some(used)
+            }
+        })
+    }
+
     async fn state_of(&mut self, address: &Address) -> Result<Earlier<AccountState>, ArchiveError> {
         Ok(match self {
             Self::AsRestored => Earlier::AsRestored,
@@ -278,16 +304,19 @@ fn judge(
     };
     let theirs = AccountState::orders_between(before, now);
     let ours = AccountState::orders_between(before, then);
-    let id = |it: Option<&AccountState>| it.map(|it| it.profile.incarnation.account_id());
+    let hash = |it: &AccountState| it.profile.account.password_hash.clone();
+    let is_added_again = is_given_up && before.is_none() && now.is_some();
     let verdict = |order| match order {
         Safeguard::NewPassword if is_parting && ours.contains(&order) => {
             theirs.contains(&order).then_some(order)
         }
-        Safeguard::Deletion if is_parting && id(before) != id(then) => None,
+        Safeguard::Deletion if AccountState::owner(before) != AccountState::owner(then) => {
+            let may_lack_password = is_added_again && then.map(hash) != now.map(hash);
+            (!is_parting || may_lack_password).then_some(Safeguard::Unknown)
+        }
         _ if theirs.contains(&order) => Some(order),
         Safeguard::Suspension | Safeguard::LegalHold => Some(order),
         _ if !is_parting => Some(Safeguard::Unknown),
-        Safeguard::NewPassword if is_given_up && before.is_none() => Some(Safeguard::Unknown),
         _ => None,
     };
     differences.into_iter().filter_map(verdict).collect()

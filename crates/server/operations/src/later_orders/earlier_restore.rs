@@ -8,7 +8,7 @@ use candor_mail::{Address, Answer, Query};
 use super::{RestoredPages, ask};
 
 const STILL_UNDONE: &str = "it was restored before, and its accounts had not been confirmed. What \
-    that restore undid is still undone, so those logins wait";
+    that restore undid is still undone";
 
 /// If the cluster has begun an archive of its own, only its pages tell of them. Otherwise the histories
 /// have been compared, which also shows the orders that were repeated since.

@@ -1,11 +1,5 @@
-//! From which commit on a database's notes are complete.
-//!
-//! | what has happened since the record was last renewed | what may lack a note |
-//! |---|---|
-//! | The coordinator was down, or an older release took orders | Any order up to the present commit |
-//! | The coordinator was wiped or restored | The same, and any that a database in doubt has lost |
-//! | Either, and the database is about to be forced | Any order |
-//! | It never was, the database is in doubt, and no node has a restore's notes | Any order |
+//! Marks a database's notes anew whenever the coordinator has been down or gone back. The mark tells a later
+//! restore of the coordinator, and lets the operator hear that orders from before it may lack a note.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,7 +11,6 @@ use candor_mail::{Address, CommitPoint, Operation, Query, Refusal, Request};
 use futures_util::future::join_all;
 
 use super::OrderNotes;
-use super::SAFEGUARDS_LEVEL;
 use crate::copies::Copies;
 use crate::router::AlwaysWaiting;
 use crate::router::Calls;
@@ -32,7 +25,7 @@ pub(super) fn unavailable(_: impl std::error::Error) -> Refusal {
 
 impl Copies {
     /// The wanted databases that are active on this node.
-    pub(super) fn actives_among(
+    fn actives_among(
         &self,
         is_wanted: impl Fn(DatabaseId) -> bool,
     ) -> impl Iterator<Item = DatabaseId> {
@@ -70,25 +63,9 @@ impl OrderNotes {
     ) -> Result<Safeguards, Refusal> {
         let (mut noted, is_remembered) = self.safeguards_with_restore(database).await?;
         if !is_remembered {
-            noted.merge(
-                &self
-                    .lacking_without_record()
-                    .unwrap_or_else(Safeguards::unknown),
-            );
+            noted.merge(&Safeguards::unknown());
         }
         Ok(noted)
-    }
-
-    /// What a database in doubt may lack, if neither the coordinator nor this node has a record.
-    /// `None` if a restore must have left one, which another node may still bring.
-    fn lacking_without_record(&self) -> Option<Safeguards> {
-        match self.node.coordinator.has_forgotten() {
-            true => Some(Safeguards::unknown()),
-            false => self
-                .node
-                .has_seen_level_below(SAFEGUARDS_LEVEL)
-                .then(Safeguards::unknown_holds),
-        }
     }
 
     /// The actives do this by themselves too, a moment later.
@@ -123,9 +100,11 @@ impl OrderNotes {
             && self.calls.are_accounts_in_doubt(database).await?
             && let (_, false) = self.safeguards_with_restore(database).await?
         {
-            lacking = self
-                .lacking_without_record()
-                .ok_or(Refusal::AccountsInDoubt)?;
+            // A restore has then left a record, which another node may still bring.
+            if !coordinator.has_forgotten() {
+                return Err(Refusal::AccountsInDoubt);
+            }
+            lacking = Safeguards::unknown();
         }
         if noted.may_have_gone_back(first_run, run, coordinator.has_forgotten()) {
             lacking.forgotten_validities = self
