@@ -84,8 +84,8 @@ async fn vouch(client: &Client, accept_data_loss: bool) -> anyhow::Result<()> {
     for id in released {
         say(format_args!(
             "Database {id} may be rebuilt or activated now. Watch `candor status`. If that says \
-             it was forced on, its folders have new UIDVALIDITYs, and mail for unknown addresses \
-             waits until you run `candor database confirm-accounts {id}`."
+             it was forced on, its folders have new UIDVALIDITYs, and its mail and logins wait. \
+             Then run `candor database undone`, and `candor database confirm-accounts {id}`."
         ));
     }
     let unknown = Vec::from_iter(unknown.iter().map(|id| id.0));

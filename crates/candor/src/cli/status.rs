@@ -101,6 +101,7 @@ async fn read_overview(client: &Client) -> anyhow::Result<Overview> {
             let supplement = Supplement {
                 quarantine,
                 accounts_in_doubt: doubt.databases,
+                closed: doubt.closed_to_logins,
                 ..Supplement::default()
             };
             Ok(Overview::new(status, supplement))

@@ -24,4 +24,17 @@ impl Accounts {
     pub async fn call(&self, request: Request) -> Result<Reply, Refusal> {
         self.call_for(request, AlwaysWaiting).await
     }
+
+    /// For an order to an account that is about to be deleted. A call for it must have been answered just now.
+    pub async fn call_unnoted(&self, request: Request) -> Result<Reply, Refusal> {
+        let database = self.calls.database_of(&request.account);
+        match (self
+            .calls
+            .drive_call(database, &request, false, &mut AlwaysWaiting))
+        .await
+        {
+            Err(Refusal::Moved { .. }) => Err(Refusal::Unavailable),
+            result => result,
+        }
+    }
 }

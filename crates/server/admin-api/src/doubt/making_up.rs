@@ -28,6 +28,14 @@ impl Admin {
             .and_then(Meaning::into_account))
     }
 
+    pub(super) async fn is_held(&self, account: &Address) -> Result<bool, Refusal> {
+        let query = Operation::Query(Query::Retention(RetentionQuery::HeldSince));
+        Ok(matches!(
+            self.service.ask(account, query).await?,
+            Answer::Retention(RetentionAnswer::HeldSince(Some(_)))
+        ))
+    }
+
     async fn case_in_doubt(&self, address: &Address) -> Result<Option<Case>, Refusal> {
         // This call also finds the address's present database.
         self.meaning(address).await?;
@@ -50,14 +58,28 @@ impl Admin {
         let mut notes = case.story.orders.clone();
         notes
             .retain(|it| it.safeguard != Safeguard::Deletion && case.story.binds(it, case.present));
-        if notes.is_empty() || case.present.is_none() {
+        let Meaning::FirstAddress(account) = &case.meaning else {
             return Ok(());
+        };
+        if case.was_deleted() {
+            // It had no hold by then. A note of either change would replace that of the next holder's order.
+            let release = Change::Retention(RetentionChange::ReleaseHold);
+            let suspend = (!notes.is_empty()).then_some(Change::EditAccess(AccessEdit::Suspend));
+            for change in [release].into_iter().chain(suspend) {
+                (self
+                    .host()
+                    .accounts()
+                    .call_unnoted(request_for(account, change)))
+                .await?;
+            }
+        } else {
+            let stories = Stories::new(self);
+            for note in &notes {
+                make_up_for(&stories, address, note).await?;
+            }
         }
-        // Its hold had been released, or it could not have been deleted.
-        let is_due =
-            |it: &&SafeguardNote| it.safeguard != Safeguard::LegalHold || !case.was_deleted();
-        for note in notes.iter().filter(is_due) {
-            make_up_for(&Stories::new(self), address, note).await?;
+        if notes.is_empty() {
+            return Ok(());
         }
         let settled = Safeguards {
             inherited: notes.clone(),
@@ -135,12 +157,7 @@ async fn has_order(
     if note.safeguard == Safeguard::Suspension {
         return Ok(account.profile.access.is_suspended);
     }
-    let query = Operation::Query(Query::Retention(RetentionQuery::HeldSince));
-    let hold = admin.service.ask(&account.first_address, query).await?;
-    Ok(matches!(
-        hold,
-        Answer::Retention(RetentionAnswer::HeldSince(Some(_)))
-    ))
+    admin.is_held(&account.first_address).await
 }
 
 /// Otherwise a first login or an import would make the account later, without its order.

@@ -13,7 +13,7 @@ use axum::extract::State;
 use candor_cluster::Safeguard;
 use candor_disk::DatabaseId;
 use candor_host::Host;
-use candor_mail::{Operation, Query, Refusal};
+use candor_mail::Refusal;
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -95,12 +95,8 @@ pub(super) async fn list(State(admin): Shared) -> Result<Json<AccountsInDoubt>, 
     let (host, all) = (admin.host(), admin.all_databases().await?);
     let mut found = ask(host, all, ANSWER_TIMEOUT).await;
     let stories = Stories::new(&admin);
-    let look = async |id| {
-        let is_open = timeout(ANSWER_TIMEOUT, host.calls().require_open(id)).await == Ok(Ok(()));
-        (id, is_open, timeout(ANSWER_TIMEOUT, stories.of(id)).await)
-    };
-    for (id, is_open, read) in join_all(found.databases.clone().into_iter().map(look)).await {
-        found.closed_to_logins.extend((!is_open).then_some(id));
+    let look = async |id| (id, timeout(ANSWER_TIMEOUT, stories.of(id)).await);
+    for (id, read) in join_all(found.databases.clone().into_iter().map(look)).await {
         let Ok(Ok(undone)) = read else {
             found.unknown.push(id);
             continue;
@@ -130,15 +126,20 @@ pub(super) async fn ask(
 ) -> AccountsInDoubt {
     let mut found = AccountsInDoubt::default();
     let ask = async |id| {
-        let asking = host
-            .calls()
-            .ask_database(id, Operation::Query(Query::AccountsConfirmed));
-        (id, timeout(limit, asking).await)
+        let is_in_doubt = host.calls().are_accounts_in_doubt(id).await?;
+        match is_in_doubt {
+            true => host.calls().require_open(id).await.map(|()| true),
+            false => Ok(false),
+        }
     };
-    for (id, answer) in join_all(databases.into_iter().map(ask)).await {
+    let ask_in_time = async |id| (id, timeout(limit, ask(id)).await);
+    for (id, answer) in join_all(databases.into_iter().map(ask_in_time)).await {
         match answer {
-            Ok(Ok(_)) => {}
-            Ok(Err(Refusal::AccountsInDoubt)) => found.databases.push(id),
+            Ok(Ok(is_in_doubt)) => found.databases.extend(is_in_doubt.then_some(id)),
+            Ok(Err(Refusal::AccountsInDoubt)) => {
+                found.databases.push(id);
+                found.closed_to_logins.push(id);
+            }
             _ => found.unknown.push(id),
         }
     }

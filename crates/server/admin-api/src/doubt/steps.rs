@@ -135,12 +135,13 @@ async fn free_address(
 ) -> Result<(), ApiError> {
     let (address, wrong) = (case.address.as_str(), case.wrong_recipient(wanted));
     if case.was_deleted() {
-        let what = match wrong {
-            Some(_) => format!(
-                "The account that {address} has now had been deleted, and the address given to somebody else"
-            ),
-            None => format!("The account that {address} has now had been deleted"),
-        };
+        let mut what = format!("The account that {address} has now had been deleted");
+        if stories.admin.is_held(&case.address).await? {
+            what += ", after the release of its hold";
+        }
+        if wrong.is_some() {
+            what += ", and the address given to somebody else";
+        }
         entries.add(Stage::DeleteAccount, what, &["user", "delete", address]);
     }
     let (Some(account), Meaning::Alias(..)) = (wrong, &case.meaning) else {

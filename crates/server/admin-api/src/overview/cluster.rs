@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 
 use bytesize::ByteSize;
+use candor_disk::DatabaseId;
 use serde::{Deserialize, Serialize};
 
-use super::Severity::{Attention, Note};
+use super::Severity::{Attention, Critical, Note};
 use super::{Problem, ProblemKind, Supplement};
-use crate::doubt::ADVICE;
+use crate::doubt::{ADVICE, ADVICE_FOR_LOST_ACCOUNTS};
 use crate::status::{ClusterStatus, NodeStatus};
 use crate::words::{count, name_nodes};
 
@@ -103,19 +104,27 @@ pub(super) fn problems(status: &ClusterStatus, supplement: &Supplement) -> Vec<P
             );
         }
     }
-    let in_doubt = &supplement.accounts_in_doubt;
-    if !in_doubt.is_empty() {
-        let which = match in_doubt.len() {
+    let (closed, open): (Vec<_>, _) =
+        (supplement.accounts_in_doubt.iter()).partition(|it| supplement.closed.contains(it));
+    for (databases, severity, state, advice) in [
+        (closed, Critical, "were forced on or restored", ADVICE),
+        (
+            open,
+            Attention,
+            "may lack accounts",
+            ADVICE_FOR_LOST_ACCOUNTS,
+        ),
+    ] {
+        let which = match databases.len() {
+            0 => continue,
             ..=MAX_DATABASES_NAMED => format!(
-                "databases {:?}",
-                Vec::from_iter(in_doubt.iter().map(|id| id.0))
+                "Databases {:?}",
+                Vec::from_iter(databases.iter().map(|id: &DatabaseId| id.0))
             ),
             many => count(many as u64, "database"),
         };
-        let text =
-            format!("Warning: {which} were forced on or restored, and may lack accounts. {ADVICE}");
-        problems
-            .push(Problem::new(Attention, ProblemKind::AccountsInDoubt, text).of(in_doubt.clone()));
+        let text = format!("{which} {state}. {advice}");
+        problems.push(Problem::new(severity, ProblemKind::AccountsInDoubt, text).of(databases));
     }
     problems
 }

@@ -83,6 +83,8 @@ pub struct DatabaseCounts {
 pub struct Supplement {
     pub quarantine: Quarantine,
     pub accounts_in_doubt: Vec<DatabaseId>,
+    /// Those of them in which all mail and logins wait.
+    pub closed: Vec<DatabaseId>,
     pub rebalancing: bool,
     pub growth: Option<GrowthOverview>,
     pub troubles: BTreeMap<NodeId, NodeTroubles>,
@@ -109,6 +111,7 @@ impl Admin {
         let supplement = Supplement {
             quarantine: Quarantine::of(&survey, host),
             accounts_in_doubt: doubt.databases,
+            closed: doubt.closed_to_logins,
             rebalancing: orders.rebalancing,
             growth: orders.growing_to.map(|to| GrowthOverview { to, problem }),
             troubles,
