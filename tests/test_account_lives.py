@@ -14,6 +14,8 @@ ROUNDS = int(os.environ.get("CANDOR_TEST_ROUNDS", "2"))
 
 
 class WholeLives(ArchiveCase):
+    confirms_accounts = False
+
     def test_no_mail_goes_without_a_reason_no_id_means_two_messages_and_only_owners_get_in(self) -> None:
         self.start(databases=2, users=0).wait_healthy()
         print(f"seed {SEED}")

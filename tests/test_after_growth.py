@@ -65,6 +65,7 @@ class Grown(Growing):
         self.assertIn("every other database", cluster.command("status").stdout)
         self.assertNotIn("Database 0", self.succeed("database force-activate", "--all", "--accept-data-loss"))
         wait_until(lambda: states() == ["online", "online"], cluster.summary)
+        cluster.confirm_accounts()
         self.deliver(self.users())
 
 
@@ -73,7 +74,6 @@ class ForcedAndThenGrown(SetAsideCase, ArchiveCase):
         """Returns a user who has moved. The forcing has cost everybody one message."""
         self.start(databases=1, users=len(USERS), cache_mib=4)
         self.lose_and_force(lambda: [self.deliver(user, "lost") for user in USERS])
-        self.succeed("database confirm-accounts", "--all")
         self.succeed("database grow", "--to", 2)
         return next(user for user in USERS if self.cluster.database_of(user) == 1)
 

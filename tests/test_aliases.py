@@ -180,10 +180,11 @@ class Aliases(NamesCase):
             self.assertEqual([len(self.bodies(it)) for it in (ANN, BOB, NEW)], [1, 1, 1])
 
     def test_no_mail_bounces_for_what_a_forcing_has_undone(self):
+        self.confirms_accounts = False
         self.start(databases=1, users=1, cache_mib=4).wait_healthy()
         self.succeed("alias add", SALES, ANN)
         self.lose_and_force(lambda: [self.succeed("alias add", INFO, ANN), self.succeed("user rename", ANN, NEW)])
-        self.assertEqual(self.send(SALES, INFO, NEW), [250, 451, 451])
+        self.assertEqual(self.send(SALES, INFO, NEW), [451, 451, 451])
         self.succeed("alias add", INFO, ANN)
         self.succeed("user rename", ANN, NEW)
         self.succeed("database confirm-accounts", "--all")

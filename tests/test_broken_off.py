@@ -174,7 +174,6 @@ class PuttingBack(Steps, SetAsideCase):
                 ManageSieve(self.cluster.living(), user).install("keep;")
 
         self.lose_and_force(work)
-        self.order("database confirm-accounts", 0)
         [copy] = self.cluster.living().admin("GET", "/v1/databases/0/set-aside")["copies"]
 
         def attempt(step):

@@ -16,6 +16,7 @@ HIGH = 3_000_000_000
 
 
 class ChangingHands(AccountSteps, SetAsideCase):
+    confirms_accounts = False
     uses_etcd = True
 
     def test_a_deleted_account_that_comes_back_does_not_get_its_successors_name(self) -> None:
@@ -27,7 +28,9 @@ class ChangingHands(AccountSteps, SetAsideCase):
             self.order("user rename", ANN, NAME)
 
         self.lose_and_force(pass_the_address_on)
-        self.order("database confirm-accounts", 0)
+        self.assertIn(ANN, self.refusal("database confirm-accounts", 0))
+        self.assertCountEqual(self.order("user list").split(), [ANN, BOB])
+        self.order("database confirm-accounts", 0, "--keep", ANN, "--keep", NAME)
         self.assertCountEqual(self.order("user list").split(), [ANN, BOB])
         with contextlib.closing(self.cluster.living().lmtp()) as lmtp, self.assertRaisesRegex(Exception, "550"):
             lmtp.deliver(NAME, mail.message("for the newcomer"))
@@ -57,31 +60,31 @@ class ChangingHands(AccountSteps, SetAsideCase):
 
 
 class EtcdDown(AccountSteps, SetAsideCase):
+    confirms_accounts = False
     uses_etcd = True
 
-    def test_mail_needs_no_etcd_between_a_forcing_and_its_confirmation(self) -> None:
-        self.start_with_bystanders(users=2)
+    def test_mail_needs_no_etcd_after_a_forcing_and_its_confirmation(self) -> None:
+        self.start(databases=1, users=2).wait_healthy()
         self.order("user rename", ANN, NAME)
         self.lose_and_force(lambda: self.send(BOB, "given up"))
+        self.order("database confirm-accounts", 0)
         self.etcd.kill()
         self.send(BOB, "later")
         self.send(NAME, "for a name whose rename was kept")
 
-    def assert_only_a_disputed_name_waits(self, lose_etcd: Callable[[], None]) -> None:
-        self.start_with_bystanders(users=3)
+    def assert_a_disputed_name_waits(self, lose_etcd: Callable[[], None]) -> None:
+        self.start(databases=1, users=3).wait_healthy()
         self.lose_and_force(lambda: (self.order("user delete", ANN), self.order("user rename", BOB, ANN)))
         lose_etcd()
         for node in self.cluster.nodes:
-            with contextlib.closing(node.lmtp()) as lmtp:
-                lmtp.deliver(address(2), mail.message("it does not wait"))
             with contextlib.closing(node.lmtp()) as lmtp, self.assertRaisesRegex(Exception, "451"):
                 lmtp.deliver(ANN, mail.message("disputed"))
 
     def test_but_mail_for_a_name_that_has_gone_back_waits(self) -> None:
-        self.assert_only_a_disputed_name_waits(lambda: self.etcd.kill())
+        self.assert_a_disputed_name_waits(lambda: self.etcd.kill())
 
     def test_the_same_holds_while_etcd_hangs(self) -> None:
-        self.assert_only_a_disputed_name_waits(lambda: self.etcd.pause())
+        self.assert_a_disputed_name_waits(lambda: self.etcd.pause())
 
 
 class Migrated(AccountSteps, Steps):
@@ -96,6 +99,7 @@ class Migrated(AccountSteps, Steps):
 
 
 class ForcedAmidAnUpgrade(Migrated, SetAsideCase):
+    confirms_accounts = False
     uses_etcd = True
 
     def test_a_forcing_that_undoes_the_finish(self) -> None:
@@ -109,16 +113,17 @@ class ForcedAmidAnUpgrade(Migrated, SetAsideCase):
         self.start_older(databases=1, users=3)
         self.replace(self.cluster.nodes, CANDOR)
         self.lose_and_force(lambda: (self.migrate(), self.order("user suspend", address(2))))
-        raised = self.first_validity(ANN)
+        raised = self.exported_validity(ANN)
         self.assertGreater(raised, HIGH)
         for build in (OLDER, CANDOR):
             self.replace(self.cluster.nodes, build)
-            self.assertEqual(self.first_validity(ANN), raised)
             self.assertEqual(self.login_result(address(2)), "UNAVAILABLE")
+        self.assertEqual(self.exported_validity(ANN), raised)
         self.finish()
+        self.assertEqual(self.exported_validity(ANN), raised)
+        self.order("database confirm-accounts", 0)
         self.assertEqual(self.first_validity(ANN), raised)
         self.assertGreater(self.first_validity(BOB), HIGH)
-        self.order("database confirm-accounts", 0)
         self.assertEqual(self.login_result(address(2)), "CONTACTADMIN")
         self.assertIn("Put back 2 messages", self.order("database put-back", 0, "--with-deleted"))
 

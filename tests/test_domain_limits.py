@@ -27,6 +27,7 @@ class Restored(Limiting, ArchiveCase):
         self.assertIn("may have 1 accounts", self.refusal("user add", BOB, "--password", PASSWORD))
 
     def test_a_restore_to_any_time_has_the_latest_limits_and_passes_them_on_to_its_own_archive(self):
+        self.confirms_accounts = False
         self.start(databases=2, users=1)
         self.add_account(ANN)
         self.order(*self.limit(accounts=5))

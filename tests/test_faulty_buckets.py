@@ -54,7 +54,6 @@ class UnreadableObject(BucketCase):
         self.assertEqual(refused.returncode, 1, refused.stdout)
         self.assertIn(f"{segment.name} cannot be read", refused.stderr)
         restored = self.restore("restored", "--accept-data-loss")
-        self.succeed(restored, "database confirm-accounts", "--all")
         for before, now in zip(earlier, self.all_mail(restored), strict=True):
             self.assertLessEqual(before["INBOX"].items(), now["INBOX"].items())
 
@@ -96,7 +95,6 @@ class EmptyFolders(BucketCase):
 
         restored = self.restore("restored", archive=self.archive.url, archive_key=self.key)
         self.assertEqual(self.all_mail(restored), saved)
-        self.succeed(restored, "database confirm-accounts", "--all")
         left = self.succeed(restored, "archive discard", history, "--accept-data-loss")
         self.assertIn("no remnants", left)
         self.assertEqual(self.archive.objects(history), [])

@@ -28,6 +28,7 @@ class FirstLogins(NamesCase):
         subprocess.run(command, input="\n".join(lines) + "\n", text=True, env=trusting, check=True)
 
     def test_a_first_login_waits_until_the_accounts_of_a_forced_database_are_confirmed(self):
+        self.confirms_accounts = False
         key = Key(self.folder, "1", "ES256")
         self.add_entry("kims", MARRIED)
         self.add_entry("newcomers", SALES)

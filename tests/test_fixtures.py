@@ -81,6 +81,7 @@ class FixtureCase(ClusterCase):
         self.cluster = Cluster(HOME / "restored", users=1)
         self.addCleanup(self.cluster.destroy)
         self.cluster.start()
+        self.cluster.confirm_accounts()
         for user, seen in wanted.items():
             found = self.state(user)
             for name, folder in found["folders"].items():

@@ -128,8 +128,8 @@ class DeadNodes(ForcingCase):
 
         self.idler.socket.sendall(b"i IDLE\r\n")
         self.force_on("--all")
-        new = self.deliver(self.b, "new")
         self.confirm_accounts()
+        new = self.deliver(self.b, "new")
         self.assert_inbox(self.c, self.kept + new)
         self.c.imap(USER).ok("CREATE Lost")
         self.assertGreater(min(self.validity(self.c), self.validity(self.c, "Lost")), max(self.seen))
@@ -252,10 +252,10 @@ class DeadNodes(ForcingCase):
         self.b.start()
         self.c.start()
         self.force_on()
+        self.confirm_accounts()
         expected += self.deliver(self.b, "new")
         self.a.start()
         self.assert_copies_identical()
-        self.confirm_accounts()
         self.assert_inbox(self.a, expected)
         self.assertEqual(self.set_aside(self.a), [], "it held nothing that was given up")
 
@@ -312,6 +312,7 @@ class TwoTimelines(ForcingCase):
             node.start()
         wait_until(lambda: "--accept-data-loss" in self.force(0).stderr, self.cluster.summary)
         self.force_on()
+        self.confirm_accounts()
 
     def test_a_copy_that_was_forced_on_more_often_but_earlier_undoes_no_mail(self):
         a, b, c = self.a, self.b, self.c
@@ -336,7 +337,6 @@ class TwoTimelines(ForcingCase):
         (b.data / "db0").rename(self.folder / "old-disk/db0")
         b.start()
         self.cluster.wait_healthy()
-        self.confirm_accounts()
         self.assert_inbox(b, expected)
 
 

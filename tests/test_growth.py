@@ -102,6 +102,7 @@ class Commands(Growing):
         self.assertEqual(self.all_mail(restored), before)
         restored.stop()
 
+        self.confirms_accounts = False
         restored = self.restore("latest")
         self.assertIn("confirm-accounts", restored.command("database grow", "--to", 6).stderr)
         for verb in (("database confirm-accounts", "--all"), ("database grow", "--to", 6)):

@@ -1,7 +1,6 @@
 """A rename writes to two databases, and a forcing may undo one of them."""
 
 import contextlib
-import unittest
 from collections.abc import Callable
 
 from harness import forcing, mail
@@ -74,10 +73,9 @@ class Forced(AccountSteps, ClusterCase):
 
     def test_mail_for_a_name_that_has_gone_back_waits_until_the_rename_is_repeated(self) -> None:
         self.start(databases=1, users=3).wait_healthy()
-        name, first_address, bystander = map(address, range(3))
+        name, first_address = map(address, range(2))
         self.undo(0, lambda: (self.order("user delete", name), self.order("user rename", first_address, name)))
         self.assert_mail_waits(name)
-        self.send(bystander, "it does not wait")
         self.assertIn(f"undid the rename of {first_address} to {name}", self.refusal("database confirm-accounts", 0))
         self.order("user delete", name)
         self.order("database confirm-accounts", 0)
@@ -86,7 +84,6 @@ class Forced(AccountSteps, ClusterCase):
             self.assertEqual(session.status("INBOX", "MESSAGES")["MESSAGES"], 1)
         self.assertEqual(self.login_result(first_address), "AUTHENTICATIONFAILED")
 
-    @unittest.expectedFailure
     def test_a_deleted_account_that_comes_back_needs_no_new_name(self) -> None:
         self.start(databases=2, users=8).wait_healthy()
         users = {self.cluster.database_of(it): it for it in map(address, range(8))}
@@ -116,15 +113,4 @@ class Forced(AccountSteps, ClusterCase):
         return name
 
     def undo(self, database: int, orders: Callable[[], object]) -> None:
-        cluster = self.cluster
-        cluster.checkpoint()
-        witness, *others = cluster.nodes
-        cluster.switch_over(database, witness)
-        before = {node: node.copy_disk(self.folder / f"before-{node.id}") for node in others}
-        orders()
-        # The record then names an epoch that the old copies lack, so the database waits.
-        cluster.switch_over(database, others[0])
-        cluster.wait_healthy()
-        forcing.take_back(cluster.nodes, lambda: forcing.put_copies_back(cluster.nodes, database, before))
-        forcing.force(cluster, database)
-        cluster.wait_healthy()
+        forcing.undo(self.cluster, [database], orders, self.folder)

@@ -142,7 +142,8 @@ class Forced(SetAsideCase):
     uses_etcd = True
 
     def test_no_script_discards_mail_once_its_suspension_or_switching_off_is_undone(self):
-        self.start_with_bystanders(users=3)
+        self.confirms_accounts = False
+        self.start(databases=1, users=3).wait_healthy()
         suspended, switched_off, other = map(address, range(3))
         for user, script in [(suspended, "discard;"), (switched_off, "discard;"), (other, "keep;")]:
             ManageSieve(self.active(), user).install(script)
@@ -150,14 +151,15 @@ class Forced(SetAsideCase):
         self.lose_and_force(
             lambda: [self.succeed("user suspend", suspended), self.succeed("user script off", switched_off)]
         )
-        self.deliver(other, "flows")
-        for user in (suspended, switched_off):
+        for user in (suspended, switched_off, other):
             with self.subTest(user):
                 self.assertRaisesRegex(LmtpError, "451", self.deliver, user, "waits")
         # It would take the place of the operator's suspension, and so keep that from being made up for.
         code, _ = self.active().http("POST", f"/v1/users/{suspended}/resume", f"Bearer {token}")
         self.assertEqual(code, 503)
         self.assertIn("order to switch the script off", self.succeed("database confirm-accounts", 0))
+        self.succeed("database allow-scripts", 0)
+        self.deliver(other, "flows")
         for user in (suspended, switched_off):
             message = self.deliver(user, "kept")
             self.succeed("user resume", user)

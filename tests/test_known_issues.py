@@ -90,5 +90,6 @@ class LoneActive(Moves, ClusterCase):
 
         wait_until(has_moved, "the move", pause=0.5)
         wait_until(lambda: self.cluster.databases()[0]["state"] == "online", "the new timeline")
+        self.cluster.confirm_accounts()
         self.active().lmtp().deliver(address(0), mail.message("hello"))
         self.assertGreater(self.validity(), self.first_validity)

@@ -14,6 +14,7 @@ USERS = 12
 
 
 class MadeAgain(AccountSteps, ArchiveCase, SetAsideCase):
+    confirms_accounts = False
     uses_etcd = True
 
     def test_neither_an_import_nor_a_restore_nor_a_name_gets_around_an_undone_order(self) -> None:

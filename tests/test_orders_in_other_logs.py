@@ -13,6 +13,8 @@ NEW_PASSWORD = "a-later-secret"
 
 
 class RestoreCase(AccountSteps, ArchiveCase):
+    confirms_accounts = False
+
     def archived_moment(self) -> str:
         self.flush()
         return moment()
@@ -44,12 +46,12 @@ class Restored(RestoreCase):
         self.order("hold place", BOB)
         self.order("user passwd", ANN, "--password", NEW_PASSWORD)
         self.replace_cluster("two", "--at", first)
+        unconfirmed = self.login_result(ANN)
+        self.confirm()
         with contextlib.closing(self.cluster.living().imap(BOB)) as session:
             session.ok("SELECT INBOX")
             session.ok(r"STORE 1 +FLAGS (\Deleted)")
             session.ok("EXPUNGE")
-        unconfirmed = self.login_result(ANN)
-        self.confirm()
         kept = self.order("hold show", BOB).splitlines()[-1]
         self.assertEqual((unconfirmed, self.login_result(ANN), kept), ("UNAVAILABLE", "CONTACTADMIN", "kept: 1"))
 
@@ -62,8 +64,9 @@ class Restored(RestoreCase):
         self.flush()
         self.order("user suspend", BOB)
         self.replace_cluster("two", "--at", second)
+        self.confirm()
         results = [self.login_result(EVE), self.login_result(ANN, NEW_PASSWORD), self.login_result(BOB)]
-        self.assertEqual(results, ["OK", "OK", "UNAVAILABLE"])
+        self.assertEqual(results, ["OK", "OK", "CONTACTADMIN"])
         self.assertEqual(self.login_result(address(0)), "OK")
 
     def test_an_external_account_whose_address_was_given_out_again_counts_as_deleted(self) -> None:
@@ -96,6 +99,6 @@ class ForcedAndRestored(RestoreCase, SetAsideCase):
         self.lose_and_force(lambda: (self.order("user suspend", address(0)), self.flush()))
         self.add_account(ANN)
         self.replace_cluster("new")
-        self.assertEqual([self.login_result(it) for it in (address(0), address(1), ANN)], ["UNAVAILABLE", "OK", "OK"])
+        self.assertEqual(self.login_result(address(0)), "UNAVAILABLE")
         self.confirm()
-        self.assertEqual(self.login_result(address(0)), "CONTACTADMIN")
+        self.assertEqual([self.login_result(it) for it in (address(0), address(1), ANN)], ["CONTACTADMIN", "OK", "OK"])

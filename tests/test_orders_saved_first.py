@@ -1,4 +1,4 @@
-"""An order is applied only once etcd or a majority of the nodes has saved it, and a forcing reads both."""
+"""An order is saved in etcd or on the nodes before it is applied. It is applied even if neither can, since a forcing trusts no list."""
 
 from harness import forcing
 from harness.accounts import AccountSteps
@@ -51,18 +51,16 @@ class WhileEtcdHangs(HangingEtcd):
             self.assertEqual(self.login_result(name, node=absent), "UNAVAILABLE")
         self.assertEqual(absent.admin("GET", "/v1/accounts-in-doubt")["closed_to_logins"], [0])
 
-    def test_an_order_that_can_be_saved_nowhere_is_not_applied(self) -> None:
+    def test_an_intruder_is_locked_out_though_the_order_can_be_saved_nowhere(self) -> None:
         self.start(nodes=4, databases=1, users=2).wait_healthy()
         needed = self.copies()[:2]
         self.hang_etcd()
         for node in self.cluster.nodes:
             if node not in needed:
                 node.kill()
-        self.assertIn("nothing was changed", self.refusal("user suspend", LOCKED_OUT))
+        self.assertNotIn("nothing was changed", self.refusal("user suspend", LOCKED_OUT))
         self.etcd.resume()
         wait_until(lambda: self.login_result(BYSTANDER, node=needed[0]) == "OK", "a login")
-        self.assertEqual(self.login_result(LOCKED_OUT, node=needed[0]), "OK")
-        wait_until(lambda: self.cluster.command("user suspend", LOCKED_OUT).returncode == 0, "the order")
         self.assertEqual(self.login_result(LOCKED_OUT, node=needed[0]), "CONTACTADMIN")
 
 

@@ -121,6 +121,7 @@ class Restores(ArchiveCase):
         restored.command("verify").check_returncode()
 
     def test_a_restored_cluster_does_not_send_what_a_deleted_account_has_sent(self):
+        self.confirms_accounts = False
         def is_sent_and_deleted():
             if len(self.relay.taken) < 3 or self.queued_in(self.cluster):
                 return False
@@ -129,7 +130,7 @@ class Restores(ArchiveCase):
             return True
 
         restored = self.restore_to_before("250", is_sent_and_deleted)
-        restored.command("database confirm-accounts", "--all").check_returncode()
+        restored.command("database confirm-accounts", "--all", "--keep", USER).check_returncode()
         self.assertEqual(self.queued_in(restored), 0)
 
     def test_a_restored_cluster_sends_and_marks_what_the_first_is_not_known_to_have_sent(self):

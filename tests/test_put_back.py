@@ -1,7 +1,6 @@
 """Mail that only a set-aside copy has is put back, and its pages are repaired from there."""
 
 import contextlib
-import json
 
 from harness import forcing, mail
 from harness.case import ClusterCase
@@ -14,22 +13,6 @@ ANN, BOB, NEW = address(0), address(1), "new@example.test"
 
 
 class SetAsideCase(Moves, ClusterCase):
-    spares_bystanders = False
-
-    def start_with_bystanders(self, **options):
-        """Five nodes hold nothing, and run on through `lose_and_force`. So it is known which orders that undoes."""
-        self.start(nodes=10, databases=1, **options).wait_healthy()
-        for node in self.cluster.nodes:
-            wait_until(lambda node=node: "vouch for the lockouts" in node.logged(), "its first commit")
-        self.spares_bystanders = True
-
-    def nodes_that_forget(self):
-        if not self.spares_bystanders:
-            return self.cluster.nodes
-        [stored] = (it for key, it in self.etcd.contents().items() if key.endswith("/databases/0"))
-        ids = {*self.holders(), *json.loads(stored)["assignment"]["stand_ins"]}
-        return [it for it in self.cluster.nodes if it.id in ids]
-
     def deliver(self, user, name, size=40_000):
         message = mail.message(name, size)
         with contextlib.closing(self.cluster.living().lmtp()) as lmtp:
@@ -50,11 +33,12 @@ class SetAsideCase(Moves, ClusterCase):
         work()
         if lets_it_settle:
             self.cluster.wait_healthy()
-        forcing.take_back(self.nodes_that_forget(), lambda: forcing.put_disks_back(before), absent=[witness])
+        forcing.take_back(self.cluster.nodes, lambda: forcing.put_disks_back(before), absent=[witness])
         forcing.force(self.cluster, 0)
         witness.start()
         wait_until(lambda: list(witness.data.glob("set-aside/*-diverged")), "it to be set aside")
         self.cluster.wait_healthy()
+        self.end_doubt(self.cluster)
         return witness
 
 

@@ -35,7 +35,6 @@ class PutBackAgain(SetAsideCase):
         filing = ("CREATE Kept", "SELECT INBOX", "MOVE 1 Kept")
         self.lose_and_force(lambda: (self.deliver(ANN, "wanted"), self.do(*filing)))
         self.put_back()
-        self.succeed("database confirm-accounts", 0)
         self.succeed("user special-use", ANN, "Kept", "junk")
         self.succeed("expiry set", "--junk", "2s", "--trash", "never", "--allow-short")
         wait_until(lambda: self.counts("Kept") == [0], "the message to expire", 60, pause=0.5)

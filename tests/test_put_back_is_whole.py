@@ -152,7 +152,6 @@ class PutBack(SetAsideCase):
         self.do(rf"CREATE {folder} (USE (\Junk))", "SELECT INBOX", f"MOVE 1 {folder}")
         exemption = ("user special-use", ANN, folder, "none")
         self.lose_and_force(lambda: self.succeed(*exemption))
-        self.succeed("database confirm-accounts", 0)
         self.succeed("expiry set", "--junk", "2s", "--trash", "never", "--allow-short")
         wait_until(lambda: not self.mail_in(folder), "the message to expire", 60, pause=0.5)
         self.succeed(*exemption)
@@ -201,7 +200,6 @@ class PutBack(SetAsideCase):
         self.succeed("migrate", BOB, "--from", maildir(self.folder / "source", 3_000_000_000, "migrated"))
         self.deliver(ANN, "old")
         self.lose_and_force(lambda: self.do("CREATE Empty"))
-        self.succeed("database confirm-accounts", 0)
         self.assertIn('it has the folder "Empty"', self.cluster.command("database put-back", 0).stdout)
 
     def test_undone_flags_moves_and_folders_are_named_and_later_flags_are_not(self) -> None:

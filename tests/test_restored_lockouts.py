@@ -1,7 +1,6 @@
 """Every kind of restore names the lockouts that it undoes, and keeps them until they are made up for."""
 
 import contextlib
-import json
 import time
 
 from harness.accounts import maildir
@@ -24,7 +23,7 @@ class LockoutCase(RestoreCase):
         self.order("user passwd", name, "--password", password)
 
     def assert_only_ann_stays_out(self, bobs_password: str = PASSWORD) -> None:
-        self.assertEqual([self.login_result(ANN), self.login_result(BOB, bobs_password)], ["UNAVAILABLE", "OK"])
+        self.assertEqual([self.login_result(ANN), self.login_result(BOB, bobs_password)], ["UNAVAILABLE"] * 2)
         self.assertIn(f"{ANN} is now suspended", self.confirm())
         self.assertEqual([self.login_result(ANN), self.login_result(BOB, bobs_password)], ["CONTACTADMIN", "OK"])
 
@@ -40,8 +39,8 @@ class OtherHistories(LockoutCase):
         self.change_password(BOB)
         self.add_account(EVE)
         self.replace_cluster("two", "--history", *(self.histories() - first))
-        self.assertEqual(self.login_result(EVE), "OK")
         self.assert_only_ann_stays_out(NEW_PASSWORD)
+        self.assertEqual(self.login_result(EVE), "OK")
 
     def test_a_restore_of_the_latest_state_finds_the_orders_of_a_later_history(self) -> None:
         self.flush()
@@ -73,9 +72,9 @@ class OtherHistories(LockoutCase):
         self.replace_cluster("one", "--at", before)
         self.change_password(moved)
         self.replace_cluster("two", "--history", *first)
-        results = {it: self.login_result(it) for it in (ANN, BOB)}
-        self.assertEqual(results, {ANN: "OK", BOB: "OK", moved: "UNAVAILABLE"})
-        self.assertIn(moved, self.confirm())
+        self.assertEqual(self.login_result(moved), "UNAVAILABLE")
+        said = self.confirm()
+        self.assertEqual({it: it in said for it in (ANN, BOB)}, {ANN: False, BOB: False, moved: True}, said)
 
     def test_an_account_waits_if_both_histories_have_changed_its_lockouts(self) -> None:
         self.order("user suspend", BOB)
@@ -101,6 +100,7 @@ class OtherHistories(LockoutCase):
         self.confirm()
         self.order("user resume", ANN)
         self.replace_cluster("two", "--history", *(self.histories() - first))
+        self.confirm()
         self.assertEqual(self.login_result(ANN), "OK")
 
 
@@ -128,9 +128,13 @@ class LaterAccountsAndNames(LockoutCase):
         self.order("alias delete", EVE)
         self.add_account(EVE)
         self.replace_cluster("new", "--at", before)
-        self.assertEqual([self.login_result(EVE), self.login_result("rob@example.test")], ["UNAVAILABLE", "OK"])
-        self.assertIn(f"rename from {EVE}", self.confirm())
-        self.assertEqual(self.login_result(EVE), "CONTACTADMIN")
+        self.assertEqual(self.login_result(EVE), "UNAVAILABLE")
+        self.assertIn(EVE, self.refusal("database confirm-accounts", "--all"))
+        self.assertEqual(self.login_result(EVE), "UNAVAILABLE")
+        self.order("alias delete", EVE)
+        self.confirm()
+        results = map(self.login_result, (EVE, "anne@example.test", "robert@example.test"))
+        self.assertEqual(list(results), ["AUTHENTICATIONFAILED", "OK", "OK"])
 
     def test_a_suspension_binds_the_name_that_its_account_got_since(self) -> None:
         before = self.archived_moment()
@@ -139,7 +143,7 @@ class LaterAccountsAndNames(LockoutCase):
         self.replace_cluster("new", "--at", before)
         self.add_account(EVE)
         self.assertEqual(self.login_result(EVE), "UNAVAILABLE")
-        self.confirm()
+        self.order("database confirm-accounts", "--all", "--keep", EVE)
         self.assertEqual(self.login_result(EVE), "CONTACTADMIN")
 
 
@@ -170,7 +174,7 @@ class NamesInOtherDatabases(RestoreCase):
         self.order("user suspend", self.free_name)
         self.replace_cluster("new", "--at", before)
         self.add_account(self.free_name)
-        self.confirm()
+        self.order("database confirm-accounts", "--all", "--keep", self.free_name)
         self.assertEqual(self.login_result(self.free_name), "CONTACTADMIN")
 
     def test_an_account_waits_if_its_name_has_gone_to_another(self) -> None:
@@ -180,7 +184,10 @@ class NamesInOtherDatabases(RestoreCase):
         self.order("alias delete", self.free_name)
         self.add_account(self.free_name)
         self.replace_cluster("new", "--at", before)
-        self.assertIn(f"rename from {self.free_name}", self.confirm())
+        kept = ("--keep", self.free_name, "--keep", self.first)
+        self.assertIn(self.free_name, self.order("database undone"))
+        self.order("database confirm-accounts", "--all", *kept)
+        self.assertEqual(self.login_result(self.free_name), "CONTACTADMIN")
 
 
 class Forced(LockoutCase, SetAsideCase):
@@ -219,7 +226,7 @@ class LostFile(LockoutCase):
 
     def test_one_node_that_has_it_is_enough(self) -> None:
         self.restore_and_lose_it_on(1, 2)
-        wait_until(lambda: self.login_result(BOB) == "OK", "the third node's notes")
+        wait_until(lambda: ANN in self.order("database undone"), "the third node's notes")
         self.assert_only_ann_stays_out()
 
     def test_all_logins_wait_if_no_node_has_it(self) -> None:
@@ -259,11 +266,7 @@ class Fleet(LockoutCase):
         before = self.archived_moment()
         self.change_password(ANN)
         self.replace_by_fleet(before)
-        is_recent = json.loads((self.cluster.dir / "restore.json").read_text()).get("has_every_order")
-        self.assertEqual(self.login_result(ANN), "UNAVAILABLE")
-        self.assertEqual(self.login_result(BOB), "OK" if is_recent else "UNAVAILABLE")
-        self.assertIn(f"{ANN} is now suspended", self.confirm())
-        self.assertEqual([self.login_result(ANN), self.login_result(BOB)], ["CONTACTADMIN", "OK"])
+        self.assert_only_ann_stays_out()
 
     def test_so_it_does_if_the_source_locks_them_out_after_the_plan_was_made(self) -> None:
         self.flush()
@@ -277,20 +280,14 @@ class Fleet(LockoutCase):
     def test_a_first_hold_from_after_the_plan_keeps_deleted_mail(self) -> None:
         self.send(ANN, "evidence")
         before = self.archived_moment()
-
-        def plan_that_lets_users_in() -> RestoringFleet | None:
-            """On a slow machine the archive's last mark can be too old for that."""
-            fleet = self.plan_fleet("--at", before)
-            return fleet if json.loads((fleet.dir / "restore.json").read_text()).get("has_every_order") else None
-
-        fleet = wait_until(plan_that_lets_users_in, "a plan", pause=2)
+        fleet = self.plan_fleet("--at", before)
         self.order("hold place", ANN)
         self.cluster.destroy()
         self.start_fleet(fleet)
+        self.assertIn(f"{ANN} is now held", self.confirm())
         with contextlib.closing(fleet.living().imap(ANN)) as session:
             for command in ("SELECT INBOX", r"STORE 1 +FLAGS (\Deleted)", "EXPUNGE"):
                 session.ok(command)
-        self.assertIn(f"{ANN} is now held", self.confirm())
         done = candor("hold", "export", ANN, self.folder / "kept", "--config", fleet.living().entry["config"])
         self.assertEqual(done.returncode, 0, done.stderr)
         self.assertIn(b"Subject: evidence", b"".join(it.read_bytes() for it in self.folder.glob("kept/**/cur/*")))

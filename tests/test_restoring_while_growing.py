@@ -38,9 +38,8 @@ class Restores(Growing):
         in_parallel(lambda node: node.start(), fleet.nodes)
         fleet.wait_healthy()
         self.assert_each_account_once(fleet)
-        if "--at" in options:
-            for database in fleet.databases():
-                fleet.living().admin("POST", f"/v1/databases/{database}/confirm-accounts")
+        for database in fleet.databases():
+            fleet.living().admin("POST", f"/v1/databases/{database}/confirm-accounts")
         self.assertEqual(self.all_mail(fleet), saved)
         return fleet
 

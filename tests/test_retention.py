@@ -75,11 +75,11 @@ class Holds(Retaining, ArchiveCase):
         self.assertRegex(self.run_ok("hold show", ANN), "(?s)is not held.*kept: 3")
         wait_until(lambda: self.cluster.command("hold list").returncode == 0, "a whole list")
         self.assertEqual([it.split()[0] for it in self.run_ok("hold list").splitlines()], self.users()[1:])
-        self.run_ok("database confirm-accounts", "--all")
         self.run_ok("user delete", ANN)
         self.assert_refused("no such account", "hold place", ANN)
 
     def test_after_a_restore_to_before_a_hold_no_account_goes_until_the_accounts_are_confirmed(self):
+        self.confirms_accounts = False
         self.start(databases=1, users=1)
         self.flush()
         before = moment()
@@ -131,6 +131,7 @@ class LostPage(Retaining, ClusterCase):
 
 class Forced(Retaining, SetAsideCase):
     def test_a_hold_that_was_undone_is_named_and_its_mail_returns_only_to_a_hold(self):
+        self.confirms_accounts = False
         self.start(databases=1, users=2, cache_mib=4)
         kept = []
 
@@ -145,6 +146,7 @@ class Forced(Retaining, SetAsideCase):
         for _ in range(2):
             self.run_ok("database put-back", 0)
             self.assertEqual(kept_mail(self.cluster, self.folder, ANN), kept)
+        self.run_ok("database confirm-accounts", 0)
         self.assertEqual(shown_mail(self.cluster, ANN, "INBOX"), [])
 
 

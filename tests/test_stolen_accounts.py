@@ -187,11 +187,11 @@ class Forced(SetAsideCase):
     uses_etcd = True
 
     def test_an_account_whose_suspension_is_undone_forwards_nothing(self):
-        self.start_with_bystanders(users=2)
+        self.confirms_accounts = False
+        self.start(databases=1, users=2).wait_healthy()
         relay = Relay()
         self.addCleanup(relay.shutdown)
-        # Only a node with a copy can become the active, and the bystanders must run on.
-        for node in map(self.cluster.node, self.holders()):
+        for node in self.cluster.nodes:
             config = Path(node.entry["config"])
             config.write_text(config.read_text().replace("[delivery]\n", f'[delivery]\nrelay = "{relay.address}"\n'))
             restart(node)
@@ -204,8 +204,9 @@ class Forced(SetAsideCase):
         self.lose_and_force(lambda: self.succeed("user suspend", USER))
         relay.mood = "250"
         self.assertRaisesRegex(LmtpError, "451", self.active().lmtp().deliver, USER, numbered(2))
-        wait_until(lambda: relay.taken, "the other account's redirect", 120)
+        self.assertEqual(relay.taken, [])
         self.succeed("database confirm-accounts", 0)
+        wait_until(lambda: relay.taken, "the other account's redirect", 120)
         self.succeed("user resume", USER)
         wait_until(lambda: not self.active().admin("GET", f"/v1/users/{USER}/script")["outbox"], "the outbox to empty")
         self.assertEqual([it[1] for it in relay.taken], [JOURNAL])

@@ -158,7 +158,6 @@ class LoneCopy(Fleet, ClusterCase):
         self.assertIn(f"may need what is on node {neighbour.id}", self.give_it_up("--accept-data-loss").stderr)
         neighbour.start()
         self.assertIn("Every database is online", self.give_it_up("--accept-data-loss").stdout)
-        # Most nodes have restarted, so none can tell whether an order was undone.
         self.succeed("database confirm-accounts", 0)
         self.deliver(self.lone)
         self.assert_has_all_mail()

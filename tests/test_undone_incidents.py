@@ -14,6 +14,8 @@ ANN, BOB, CYD = map(address, range(3))
 
 
 class Undone(Withdrawing):
+    confirms_accounts = False
+
     def undone_withdrawals(self):
         return self.cluster.living().admin("GET", "/v1/accounts-in-doubt")["withdrawals"]
 
@@ -42,11 +44,12 @@ class Restored(Undone, ArchiveCase):
         self.order("user resume", CYD)
         self.flush()
         self.cluster = self.restore("new", "--at", then)
-        self.send(CYD, "flows")
-        for user in (ANN, BOB):
+        for user in (ANN, BOB, CYD):
             self.assertRaisesRegex(LmtpError, "451", self.send, user, "waits")
         said = self.order("database confirm-accounts", "--all")
         self.assertEqual((said.count("order to switch the script off"), CYD in said), (2, False), said)
+        self.order("database allow-scripts", "--all")
+        self.send(CYD, "flows")
         for user in (ANN, BOB):
             self.post([user], kept := mail.message("kept"))
             self.order("user resume", user)
@@ -76,6 +79,7 @@ class Restored(Undone, ArchiveCase):
         self.flush()
         self.cluster = self.restore("new", "--at", then)
         self.assertEqual(self.undone_withdrawals(), [])
+        self.order("database confirm-accounts", "--all")
         self.assertEqual(shown_mail(self.cluster, ANN, "INBOX"), [letter()])
 
     def test_they_stay_undone_if_the_new_cluster_is_restored_from_its_own_archive_before_it_is_confirmed(self):
@@ -89,7 +93,7 @@ class Restored(Undone, ArchiveCase):
         self.cluster = self.restore("first", "--at", then, archive=own.url, archive_key=self.key)
         # Before it shows a UIDVALIDITY, the database logs what was undone.
         self.add_account(CYD)
-        self.validity(CYD)
+        self.exported_validity(CYD)
         self.flush()
         self.archive = own
         self.cluster = self.restore("second")
@@ -136,10 +140,10 @@ class Forced(Undone, SetAsideCase):
     def test_withdrawn_mail_stays_out_of_sight_however_many_accounts_had_it(self):
         # That is more than a database has notes.
         users, orders = list(map(address, range(70))), []
-        self.start_with_bystanders(users=len(users))
+        self.start(databases=1, users=len(users)).wait_healthy()
         self.post(users, letter())
         self.lose_and_force(lambda: orders.append(self.withdraw(len(users))))
-        self.assertEqual(self.cluster.living().admin("GET", "/v1/accounts-in-doubt")["closed_to_logins"], [])
+        self.assertEqual(self.cluster.living().admin("GET", "/v1/accounts-in-doubt")["incomplete"], [])
         self.assertEqual(self.login_result(ANN), "UNAVAILABLE")
         self.assertEqual(self.undone_withdrawals(), [[0, *orders]])
         self.assertIn(f"repeated the withdrawal {orders[0]}", self.order("database confirm-accounts", 0))
@@ -147,7 +151,7 @@ class Forced(Undone, SetAsideCase):
         self.reinstate(orders[0], len(users))
 
     def test_a_repeat_or_a_reinstatement_settles_it_even_if_the_message_has_gone_too(self):
-        self.start_with_bystanders(users=2)
+        self.start(databases=1, users=2).wait_healthy()
         gone, orders = "<gone@client.test>", []
         self.post([ANN], letter())
 
@@ -161,6 +165,6 @@ class Forced(Undone, SetAsideCase):
         self.order("message withdraw", "--message-id", gone)
         self.assertEqual((self.undone_withdrawals(), self.login_result(ANN)), ([[0, *orders]], "UNAVAILABLE"))
         self.reinstate(orders[0], 0)
-        self.assertEqual(shown_mail(self.cluster, ANN, "INBOX"), [letter()])
+        self.assertEqual(self.undone_withdrawals(), [])
         self.assertNotIn("withdrawal", self.order("database confirm-accounts", 0))
         self.assertEqual(shown_mail(self.cluster, ANN, "INBOX"), [letter()])

@@ -4,6 +4,7 @@ from harness import mail
 from harness.accounts import AccountSteps
 from harness.archive import ArchiveCase, moment
 from harness.cluster import address
+from harness.lmtp import LmtpError
 from harness.metered_bucket import MeteredBucket
 from harness.pop3 import Pop3
 from harness.restoring_fleet import RestoringFleet
@@ -17,13 +18,14 @@ NOTED_ORDERS = 64
 
 
 class Forced(AccountSteps, SetAsideCase):
+    confirms_accounts = False
     uses_etcd = True
 
     def setUp(self) -> None:
         super().setUp()
-        self.start_with_bystanders(users=NOTED_ORDERS + 2)
+        self.start(databases=1, users=NOTED_ORDERS + 2).wait_healthy()
 
-    def test_only_those_who_were_locked_out_wait_and_confirming_lets_none_of_them_in(self) -> None:
+    def test_confirming_lets_in_all_but_those_who_were_locked_out(self) -> None:
         made = self.cluster.living().admin("POST", f"/v1/users/{REVOKED}/app-passwords", {"name": "phone"})
         self.order("user passwd", EARLIER, "--password", NEW_PASSWORD)
 
@@ -42,14 +44,13 @@ class Forced(AccountSteps, SetAsideCase):
         self.lose_and_force(lock_out)
         self.assertEqual(old_ways(), ["UNAVAILABLE"] * 4)
         self.assertRaisesRegex(ConnectionError, "TEMP", Pop3, self.cluster.living().entry["pop3"], CHANGED)
-        self.assertEqual([self.login_result(RESUMED), self.login_result(EARLIER, NEW_PASSWORD)], ["OK", "OK"])
 
         self.order("user passwd", CHANGED, "--password", NEW_PASSWORD)
-        self.assertEqual(self.login_result(CHANGED, NEW_PASSWORD), "OK")
         said = self.order("database confirm-accounts", 0)
         self.assertEqual([it in said for it in (CHANGED, REVOKED, SUSPENDED, DELETED)], [False, True, True, True], said)
         self.assertNotIn("OK", old_ways())
         self.assertEqual(self.login_result(CHANGED, NEW_PASSWORD), "OK")
+        self.assertEqual([self.login_result(RESUMED), self.login_result(EARLIER, NEW_PASSWORD)], ["OK", "OK"])
         self.order("user resume", SUSPENDED)
         self.assertEqual(self.login_result(SUSPENDED), "OK")
 
@@ -102,24 +103,26 @@ class Forced(AccountSteps, SetAsideCase):
         self.assertNotIn(REVOKED, self.order("database confirm-accounts", "--all"))
         self.assertEqual(self.login_result(REVOKED), "OK")
 
-    def test_all_wait_if_more_orders_were_undone_than_are_noted(self) -> None:
+    def test_the_operator_hears_if_more_orders_were_undone_than_are_noted(self) -> None:
         def suspend_all_but_one() -> None:
             for number in range(NOTED_ORDERS + 1):
                 self.cluster.living().admin("POST", f"/v1/users/{address(number)}/suspend")
 
         self.lose_and_force(suspend_all_but_one)
         self.assertEqual(self.login_result(address(0)), "UNAVAILABLE")
+        self.assertIn("likely to lack further orders", self.order("database undone"))
         self.order("database confirm-accounts", "--all")
         self.assertEqual(self.login_result(address(NOTED_ORDERS + 1)), "OK")
 
     def test_a_hold_that_was_undone_loses_nothing_and_is_placed_again(self) -> None:
         self.send(HELD, "evidence")
         self.lose_and_force(lambda: self.order("hold place", HELD))
+        self.assertEqual(self.login_result(HELD), "UNAVAILABLE")
+        self.assertIn(HELD, self.order("database confirm-accounts", "--all"))
         session = self.cluster.living().imap(HELD)
         [message] = map(mail.without_trace, session.bodies().values())
         for command in ("SELECT INBOX", r"STORE 1 +FLAGS (\Deleted)", "CLOSE"):
             session.ok(command)
-        self.assertIn(HELD, self.order("database confirm-accounts", "--all"))
         self.assertIn(HELD, self.order("hold list"))
         self.assertEqual(kept_mail(self.cluster, self.folder, HELD), [("INBOX", message)])
         self.assertEqual(self.login_result(HELD), "OK")
@@ -133,7 +136,8 @@ class Forced(AccountSteps, SetAsideCase):
             wait_until(lambda: SUSPENDED in str(self.etcd.contents()), "the note")
 
         self.lose_and_force(suspend_without_etcd)
-        self.assertEqual(self.login_result(SUSPENDED), "UNAVAILABLE")
+        self.order("database confirm-accounts", 0)
+        self.assertEqual(self.login_result(SUSPENDED), "CONTACTADMIN")
 
     def test_an_order_of_which_etcd_never_heard_outlasts_a_forcing(self) -> None:
         def suspend_and_forget_the_note() -> None:
@@ -149,7 +153,7 @@ class Forced(AccountSteps, SetAsideCase):
 
 
 class Restored(AccountSteps, ArchiveCase):
-    def test_a_fleet_that_is_restored_to_an_earlier_time_takes_mail_and_lets_logins_wait(self) -> None:
+    def test_a_fleet_that_is_restored_to_an_earlier_time_lets_mail_and_logins_wait(self) -> None:
         self.start(databases=1, users=2)
         self.flush()
         before = moment()
@@ -163,7 +167,8 @@ class Restored(AccountSteps, ArchiveCase):
         self.cluster.etcd.start()
         in_parallel(lambda node: node.start(), self.cluster.nodes)
         self.cluster.wait_healthy()
-        self.send(CHANGED, "it arrives")
+        self.assertRaisesRegex(LmtpError, "451", self.send, CHANGED, "it waits")
         self.assertEqual(self.login_result(CHANGED), "UNAVAILABLE")
         self.cluster.living().admin("POST", "/v1/databases/0/confirm-accounts")
-        self.assertEqual(self.login_result(address(1)), "OK")
+        self.send(CHANGED, "it arrives")
+        self.assertEqual([self.login_result(CHANGED), self.login_result(address(1))], ["CONTACTADMIN", "OK"])

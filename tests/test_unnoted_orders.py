@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import unittest
 
 from harness.accounts import AccountSteps
 from harness.archive import ArchiveCase, moment
@@ -17,11 +16,12 @@ NEW_PASSWORD = "a-later-secret"
 
 
 class Forced(AccountSteps, SetAsideCase):
+    confirms_accounts = False
     uses_etcd = True
 
     def setUp(self) -> None:
         super().setUp()
-        self.start_with_bystanders(users=2)
+        self.start(databases=1, users=2).wait_healthy()
 
     def suspend(self) -> None:
         self.order("user suspend", LOCKED_OUT)
@@ -32,7 +32,9 @@ class Forced(AccountSteps, SetAsideCase):
 
     def assert_all_wait_for_the_operator(self) -> None:
         self.assertEqual([self.login_result(it) for it in (LOCKED_OUT, BYSTANDER)], ["UNAVAILABLE"] * 2)
-        self.assertEqual(self.cluster.living().admin("GET", "/v1/accounts-in-doubt")["closed_to_logins"], [0])
+        doubt = self.cluster.living().admin("GET", "/v1/accounts-in-doubt")
+        self.assertEqual(doubt["closed_to_logins"], [0])
+        self.assertTrue(doubt["incomplete"] or doubt["undone"], doubt)
         self.order("database confirm-accounts", "--all")
         self.assertEqual(self.login_result(BYSTANDER), "OK")
 
@@ -109,6 +111,7 @@ class Forced(AccountSteps, SetAsideCase):
             self.suspend()
 
         self.lose_and_force(suspend_during_a_hang)
+        self.order("database confirm-accounts", 0)
         self.assertNotEqual(self.login_result(LOCKED_OUT), "OK")
 
     def test_an_order_is_in_force_but_not_confirmed_while_etcd_and_a_node_are_away(self) -> None:
@@ -145,6 +148,8 @@ class Forced(AccountSteps, SetAsideCase):
 
 
 class Restored(AccountSteps, ArchiveCase):
+    confirms_accounts = False
+
     def test_a_restore_to_an_earlier_time_lets_in_only_those_who_were_not_locked_out_since(self) -> None:
         self.restore_to_before_lockouts(grows=False)
 
@@ -176,9 +181,9 @@ class Restored(AccountSteps, ArchiveCase):
             return [by_app, *map(self.login_result, (changed, suspended, deleted))]
 
         self.assertEqual(old_ways(), ["UNAVAILABLE"] * 4)
+        said = self.order("database confirm-accounts", "--all")
         # `--users` asks for the second.
         self.assertEqual([self.login_result(resumed), self.login_result(BYSTANDER)], ["OK"] * 2)
-        said = self.order("database confirm-accounts", "--all")
         self.assertEqual([it in said for it in names], [True] * 4 + [False], said)
         self.assertEqual(old_ways(), ["CONTACTADMIN"] * 4)
 
@@ -188,6 +193,7 @@ class Restored(AccountSteps, ArchiveCase):
         self.order("user suspend", LOCKED_OUT)
         in_parallel(lambda node: node.kill(), self.cluster.nodes)
         self.cluster = self.restore("new")
+        self.order("database confirm-accounts", 0)
         self.assertEqual([self.login_result(it) for it in (LOCKED_OUT, BYSTANDER)], ["CONTACTADMIN", "OK"])
 
     def lose_the_cluster_after_an_order_in_an_outage(self) -> None:
@@ -209,10 +215,9 @@ class Restored(AccountSteps, ArchiveCase):
         wait_until(lambda: self.cluster.command("user suspend", LOCKED_OUT).returncode == 0, "its confirmation")
         in_parallel(lambda node: node.kill(), self.cluster.nodes)
         self.cluster = self.restore("new")
+        self.order("database confirm-accounts", 0)
         self.assertNotEqual(self.login_result(LOCKED_OUT), "OK")
 
-    # A known issue: only a restore for real hosts makes all logins wait.
-    @unittest.expectedFailure
     def test_an_order_that_got_503_and_was_not_repeated_outlasts_a_restore(self) -> None:
         self.lose_the_cluster_after_an_order_in_an_outage()
         self.cluster = self.restore("new")

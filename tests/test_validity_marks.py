@@ -25,8 +25,7 @@ class Migrations(AccountSteps, ClusterCase):
             self.assertEqual(self.validity(name), HIGH)
 
     def assert_all_rise(self) -> None:
-        wait_until(lambda: self.login_result(ANN) == "OK", "a login")
-        raised = self.validity(ANN)
+        raised = self.exported_validity(ANN)
         self.assertGreater(raised, HIGH)
         self.order("database confirm-accounts", "--all")
         self.assertEqual(self.validity(ANN), raised)
@@ -78,6 +77,7 @@ class Forced(Steps, Migrations):
 
 class Restored(ArchiveCase, Migrations):
     def test_a_restore_to_before_a_migration_raises_its_uid_validity(self) -> None:
+        self.confirms_accounts = False
         self.start(databases=1, users=2).wait_healthy()
         self.flush()
         before = moment()
@@ -157,6 +157,8 @@ class Restored(ArchiveCase, Migrations):
 
 
 class Floor(ArchiveCase, Migrations):
+    confirms_accounts = False
+
     def restore_to_before_the_migrations(self) -> None:
         self.start(databases=1, users=2).wait_healthy()
         self.flush()
@@ -177,6 +179,7 @@ class Floor(ArchiveCase, Migrations):
         self.order(verb, ANN, exported)
         [validity] = re.findall(r" V(\d+) ", (exported / "dovecot-uidlist").read_text())
         self.assertGreater(int(validity), HIGH)
+        self.order("database confirm-accounts", "--all")
         self.assertEqual(self.validity(ANN), int(validity))
 
 

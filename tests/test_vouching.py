@@ -145,6 +145,7 @@ class Vouching(Moves, ClusterCase):
         result = self.cluster.command("coordinator vouch", "--accept-data-loss")
         self.assertEqual(result.returncode, 0, result.stderr)
         self.await_online(active)
+        self.cluster.confirm_accounts()
         self.assertEqual(self.inbox(active)["MESSAGES"], 2)
 
     def test_among_three_a_deposed_active_does_not_fail_over_with_an_empty_disk(self):

@@ -56,7 +56,9 @@ class Whose(ArchiveCase):
         self.flush()
         self.assertIn("no remnants", self.run_on(self.cluster, "archive remnants"))
         [retired], saved = [it.name for it in self.archive.objects("/histories/")], self.all_mail()
+        self.confirms_accounts = False
         successor = self.restore("successor", archive=self.archive.url, archive_key=self.key)
+        self.confirms_accounts = True
         self.flush(successor)
         [serving] = {it.name for it in self.archive.objects("/histories/")} - {retired}
         self.assertRegex(self.run_on(successor, "archive remnants"), f"^{retired}, last written at .*$")
@@ -131,6 +133,7 @@ class Whose(ArchiveCase):
         self.assertEqual(self.all_mail(self.restore("restored", "--at", then)), expected)
 
     def test_an_older_copy_of_the_archive_learns_of_holds_when_it_is_resumed(self) -> None:
+        self.confirms_accounts = False
         self.start(databases=1, users=1).wait_healthy()
         self.flush()
         before = moment()

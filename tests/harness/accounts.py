@@ -1,6 +1,7 @@
 """An operator's orders about accounts, and what their users then see."""
 
 import contextlib
+import tempfile
 from pathlib import Path
 from typing import Any
 
@@ -42,6 +43,12 @@ class AccountSteps:
         with contextlib.closing((node or self.cluster.living()).imap()) as session:
             reply = session.run(f'LOGIN "{name}" "{password}"')
         return "OK" if reply.status == "OK" else reply.text.split("]")[0].lstrip("[")
+
+    def exported_validity(self, name: str) -> int:
+        """That of INBOX. An export needs no login, so it works before the accounts are confirmed."""
+        with tempfile.TemporaryDirectory() as folder:
+            self.order("user export", name, Path(folder, "maildir"))
+            return int(Path(folder, "maildir/dovecot-uidlist").read_text().split()[1].removeprefix("V"))
 
     def validity(self, name: str, folder: str = "INBOX") -> int:
         with contextlib.closing(self.cluster.living().imap(name)) as session:

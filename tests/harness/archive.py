@@ -147,4 +147,5 @@ class ArchiveCase(ClusterCase):
         restored = Cluster(self.folder / name, users=self.cluster.options["users"], **options)
         self.addCleanup(restored.destroy)
         restored.start()
+        self.end_doubt(restored)
         return restored

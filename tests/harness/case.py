@@ -23,6 +23,8 @@ class ClusterCase(unittest.TestCase):
     uses_etcd = False
     # A node keeps no spare log while under a twentieth of its disk is free, and other tests fill the shared one.
     needs_spare_log = False
+    # After a forcing or a restore, mail and logins wait for the operator. A test of that wait does the confirming itself.
+    confirms_accounts = True
 
     def setUp(self):
         # Connections end with the cluster.
@@ -68,6 +70,10 @@ class ClusterCase(unittest.TestCase):
     def start(self, **options):
         self.new_cluster(**options).start()
         return self.cluster
+
+    def end_doubt(self, cluster):
+        if self.confirms_accounts:
+            cluster.confirm_accounts()
 
     def assert_copies_identical(self):
         self.cluster.wait_healthy()

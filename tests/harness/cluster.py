@@ -299,6 +299,18 @@ class Cluster:
         """Runs an operator's command, such as `candor status`, against this cluster."""
         return candor(*verb.split(), "--dir", self.dir, *arguments, **options)
 
+    def confirm_accounts(self):
+        """Ends the wait after a forcing or a restore, also that of the scripts, once every database answers."""
+
+        def give_word(verb):
+            nonlocal result
+            result = self.command(verb, "--all")
+            return result.returncode == 0
+
+        result = None
+        for verb in ("database confirm-accounts", "database allow-scripts"):
+            wait_until(lambda verb=verb: give_word(verb), lambda: f"the operator's word to be taken: {result}")
+
     def switch_over(self, database, node):
         result = self.command("switchover", database, "--to", node.id)
         assert result.returncode == 0, f"switchover of {database} to {node.id}: {result.stderr}"

@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import tempfile
 from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
 
@@ -53,6 +54,26 @@ def await_preview(cluster: Cluster, database: int) -> str:
 
     wait_until(have_all_answered, lambda: f"every running copy to answer: {shown}\n{cluster.summary()}")
     return shown
+
+
+def undo(cluster: Cluster, databases: list[int], work: Callable[[], object], folder: Path) -> None:
+    """Those databases of a cluster of three go back to before `work`, and are forced on. The others keep it."""
+    witness, *others = cluster.nodes
+    for database in set(databases) - cluster.active_on(witness):
+        cluster.switch_over(database, witness)
+    cluster.wait_healthy()
+    cluster.checkpoint()
+    with tempfile.TemporaryDirectory(dir=folder) as copies:
+        before = {node: node.copy_disk(Path(copies, str(node.id))) for node in others}
+        work()
+        # The record then names an epoch that the old copies lack, so the database waits.
+        for database in set(databases) - cluster.active_on(others[0]):
+            cluster.switch_over(database, others[0])
+        cluster.wait_healthy()
+        take_back(cluster.nodes, lambda: [put_copies_back(cluster.nodes, it, before) for it in databases])
+    for database in databases:
+        force(cluster, database)
+    cluster.wait_healthy()
 
 
 def force(cluster: Cluster, database: int, *options: str) -> str:

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any
 
-from .sieve import ManageSieve
+from .sieve import ManageSieve, plain
 
 
 @dataclass(eq=False)
@@ -106,7 +106,7 @@ class People:
     def change_script(self, person: Person) -> None:
         self.story.append(f"{person.name} {'keeps' if person.discards else 'discards'} mail")
         session = ManageSieve(self.case.cluster.living())
-        session.log_in(person.name, person.password)
+        session.ok(f'AUTHENTICATE "PLAIN" "{plain(person.name, person.password)}"')
         session.install("keep;" if person.discards else "discard;")
         session.socket.close()
         person.discards = not person.discards
