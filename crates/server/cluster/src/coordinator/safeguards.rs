@@ -43,9 +43,9 @@ pub enum Safeguard {
     TakenBy(String),
     /// A restore could not tell what became of the account afterwards.
     Unknown,
-    /// Level 6. Its script was switched off, and its outbox stopped.
+    /// Level 7. Its script was switched off, and its outbox stopped.
     ScriptOff,
-    /// Level 6. The message with this order was withdrawn. Its note is for [`EVERY_ACCOUNT`].
+    /// Level 7. The message with this order was withdrawn. Its note is for [`EVERY_ACCOUNT`].
     Withdrawal(String),
     /// Level 7. The note's address has led there since. Each timeline keeps its own last one.
     LeadsTo(Holder),
@@ -166,7 +166,7 @@ pub struct Safeguards {
     /// Level 6. The database may have forgotten accounts unseen, with UIDVALIDITYs up to this one.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub forgotten_validities: u32,
-    /// Level 6. Only in what a restore hands in. The coordinator keeps them in the domains' own records.
+    /// Level 7. Only in what a restore hands in. The coordinator keeps them in the domains' own records.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub domain_limits: Vec<(String, DomainLimits)>,
     /// Only beside undone orders: the notes of holders that the log has.
