@@ -22,9 +22,7 @@ pub use coordinator::{
     BuiltInCoordinator, Coordinator, CoordinatorAddress, CoordinatorError, LastSeen, Orders,
     PlannerLease,
 };
-pub use coordinator::{
-    Commit, Forcing, Holder, KeptOrders, PresentAccount, Story, nodes_to_save_on,
-};
+pub use coordinator::{Commit, Forcing, Holder, PresentAccount, Story, nodes_to_save_on};
 pub use coordinator::{DomainClaim, DomainLimits, DomainRecord};
 pub use coordinator::{EVERY_ACCOUNT, Safeguard, SafeguardNote, Safeguards, UnbrokenRun};
 pub use crowd::{Crowd, Origin};

@@ -31,7 +31,7 @@ pub use client::Coordinator;
 pub use domains::{DomainClaim, DomainLimits, DomainRecord};
 pub use error::CoordinatorError;
 pub use fleet::{Orders, PlannerLease};
-pub use order_rules::{Forcing, KeptOrders, PresentAccount, Story, nodes_to_save_on};
+pub use order_rules::{Forcing, PresentAccount, Story, nodes_to_save_on};
 pub use restores::LastSeen;
 pub use restores::UnbrokenRun;
 pub use safeguards::{Commit, EVERY_ACCOUNT, Holder, Safeguard, SafeguardNote, Safeguards};

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use candor_cluster::{KeptOrders, Safeguards};
+use candor_cluster::Safeguards;
 use candor_disk::DatabaseId;
+use candor_mail::OPERATORS_WORD_LEVEL;
 use candor_replica::NodeId;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -25,8 +26,8 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) enum Ask {
     /// Answered once they are on the node's disk.
     Keep(Bytes),
-    /// For a forcing.
-    Kept,
+    /// Those that the coordinator has yet to take.
+    Unsaved,
     /// What a restore has undone, if the node has that.
     UndoneByRestore,
 }
@@ -52,10 +53,14 @@ impl OrderNotes {
                 self.merge_unsaved(database, &serde_json::from_slice(&json).ok()?);
                 serde_json::to_vec(&self.write_unsaved().await.ok()?)
             }
-            Ask::Kept => {
+            Ask::Unsaved => {
                 self.read_unsaved().await.ok()?;
-                let unsaved = self.unsaved_safeguards(database);
-                serde_json::to_vec(&KeptOrders { unsaved })
+                let mut unsaved = self.unsaved_safeguards(database);
+                // That level notes no aliases, and release 0.5.0 would let users in on the word of this list.
+                if self.node.level() < OPERATORS_WORD_LEVEL {
+                    unsaved.merge(&Safeguards::unknown());
+                }
+                serde_json::to_vec(&unsaved)
             }
             Ask::UndoneByRestore => serde_json::to_vec(&self.own_undone_by_restore(database).await),
         };

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use candor_cluster::{BegunOrder, KeptOrders, OrderOutcome, nodes_to_save_on};
+use candor_cluster::{BegunOrder, OrderOutcome, nodes_to_save_on};
 use candor_cluster::{Safeguard, SafeguardNote, Safeguards};
 use candor_disk::DatabaseId;
 use candor_mail::{CommitPoint, Refusal};
@@ -120,11 +120,11 @@ impl OrderNotes {
     }
 
     /// Before a forcing: what the nodes that answer have saved in the coordinator's place.
-    pub async fn gather_kept_orders(&self, database: DatabaseId) -> Vec<KeptOrders> {
+    pub async fn gather_unsaved_orders(&self, database: DatabaseId) -> Vec<Safeguards> {
         if !self.do_nodes_save_orders() {
             return Vec::new();
         }
         let nodes = self.node.nodes();
-        (self.ask_about_notes(&nodes, nodes.len(), database, Ask::Kept)).await
+        (self.ask_about_notes(&nodes, nodes.len(), database, Ask::Unsaved)).await
     }
 }

@@ -32,7 +32,7 @@ impl<'a> OrderKeeper<'a> {
         loss: &Loss,
     ) -> Result<(), OperationError> {
         let run = self.coordinator.present_run().await?;
-        let answers = self.host.order_notes().gather_kept_orders(forced).await;
+        let answers = self.host.order_notes().gather_unsaved_orders(forced).await;
         let forcing = Forcing {
             run,
             last_epoch: loss.published_epoch.max(loss.kept_epoch),

@@ -13,25 +13,18 @@
 mod story;
 
 use candor_store::Epoch;
-use serde::{Deserialize, Serialize};
 
 use super::safeguards::Commit;
 use super::{BegunOrder, OrderOutcome, Safeguard, SafeguardNote, Safeguards, UnbrokenRun};
 
 pub use story::{PresentAccount, Story};
 
-/// What a node tells a forcing of one database.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct KeptOrders {
-    /// Those that the coordinator has yet to take.
-    pub unsaved: Safeguards,
-}
-
 pub struct Forcing<'a> {
     pub run: UnbrokenRun,
     /// The last in which the database can have applied an order.
     pub last_epoch: Epoch,
-    pub answers: &'a [KeptOrders],
+    /// What each node that answers has saved, and the coordinator has yet to take.
+    pub answers: &'a [Safeguards],
 }
 
 /// While the coordinator is away, an order waits a moment for so many of the nodes to save it.
@@ -92,7 +85,7 @@ impl Safeguards {
 
     /// The nodes must have answered before the record is read, since they hand their notes in meanwhile.
     pub fn prepare_forcing(&mut self, forcing: &Forcing) {
-        (forcing.answers.iter()).for_each(|it| self.merge(&it.unsaved));
+        (forcing.answers.iter()).for_each(|it| self.merge(it));
         self.give_up_open_orders(forcing.last_epoch);
         if self.complete_during != Some(forcing.run) {
             self.merge(&Self::unknown());
