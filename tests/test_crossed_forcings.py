@@ -6,8 +6,10 @@ from collections.abc import Callable
 from harness import mail
 from harness.accounts import AccountSteps, maildir
 from harness.archive import ArchiveCase, moment
-from harness.cluster import CANDOR, address
-from harness.system import wait_until
+from harness.cluster import CANDOR, Node, address
+from harness.metered_bucket import MeteredBucket
+from harness.restoring_fleet import RestoringFleet
+from harness.system import in_parallel, wait_until
 from test_put_back import SetAsideCase
 from test_upgrades import OLDER, Steps
 
@@ -142,3 +144,21 @@ class RestoredAcrossAnUpgrade(Migrated, ArchiveCase):
         self.cluster = self.restore("earlier", "--at", before)
         self.assertGreater(self.first_validity(ANN), HIGH)
         self.assertEqual(self.mailbox(BOB), kept)
+
+    def test_a_fleet_that_restores_itself_does_not_finish_the_upgrade(self) -> None:
+        self.start_older(databases=2, users=2)
+        self.send(BOB, "kept")
+        self.flush()
+        kept = self.mailbox(BOB)
+        self.cluster.destroy()
+        bucket = MeteredBucket(self.archive.path)
+        self.addCleanup(bucket.shutdown)
+        self.cluster = RestoringFleet(self.folder / "new", bucket, 3, "--archive-key", self.key)
+        self.addCleanup(self.cluster.destroy)
+        self.cluster.etcd.start()
+        in_parallel(Node.start, self.cluster.nodes)
+        self.cluster.wait_healthy()
+        for database in (0, 1):
+            self.cluster.living().admin("POST", f"/v1/databases/{database}/confirm-accounts")
+        self.assertEqual(self.mailbox(BOB), kept)
+        self.assertEqual(self.upgrade()["level"], self.old_level)

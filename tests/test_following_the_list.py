@@ -11,7 +11,7 @@ import shlex
 
 from harness import forcing, mail
 from harness.accounts import AccountSteps
-from harness.archive import ArchiveCase, moment
+from harness.archive import ArchiveCase, Folder, moment
 from harness.case import ClusterCase
 from harness.lmtp import LmtpError
 from harness.people import People
@@ -107,7 +107,7 @@ class Forced(Operator, ClusterCase):
     def force_some(self, orders):
         cluster, dice = self.cluster, self.people.dice
         forced = sorted(dice.sample(range(DATABASES), dice.randint(1, DATABASES)))
-        self.people.story.append(f"-- in databases {forced}, of { {it: cluster.database_of(it) for it in ADDRESSES} }")
+        self.people.story.append(f"-- in databases {forced}")
         forcing.undo(cluster, forced, orders, self.folder)
 
     def test_first_history(self):
@@ -127,9 +127,9 @@ class Restored(Operator, ArchiveCase):
         orders()
         self.flush()
         self.cluster.destroy()
-        archive = {"archive": self.archive.url, "archive_key": self.key}
-        self.cluster = self.restore(f"restored-{self.sent}", "--at", before, **archive)
-        self.order("archive begin")
+        own = Folder(self, f"archive-{self.sent}")
+        self.cluster = self.restore(f"restored-{self.sent}", "--at", before, archive=own.url, archive_key=self.key)
+        self.archive = own
 
     def test_first_history(self):
         self.play(4, self.restore_all)

@@ -247,6 +247,7 @@ impl IntoResponse for ApiError {
             Self::Operation(OperationError::CannotForce(_) | OperationError::CannotGrow(_)) => {
                 StatusCode::CONFLICT
             }
+            Self::Operation(OperationError::NoAccountThen) => StatusCode::NOT_FOUND,
             Self::Operation(_) => StatusCode::SERVICE_UNAVAILABLE,
             Self::NoSuchDatabase(_)
             | Self::NoSuchNode(_)

@@ -14,6 +14,10 @@ pub enum OperationError {
     Coordinator(#[from] CoordinatorError),
     #[error(transparent)]
     Refused(#[from] Refusal),
+    #[error(
+        "there was no such account at that time. Give a time between its adding and its deletion"
+    )]
+    NoAccountThen,
     #[error("database {0} is not online; see `candor status`")]
     Offline(DatabaseId),
     #[error("{0}. Nothing was changed")]

@@ -10,6 +10,7 @@ mod costs;
 mod crossings;
 mod default_folders;
 mod deliveries;
+mod doubt;
 mod exactly_once;
 mod filters;
 mod floors;

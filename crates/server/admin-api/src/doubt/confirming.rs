@@ -12,12 +12,16 @@ use candor_disk::DatabaseId;
 use candor_login::Meaning;
 use candor_mail::{Address, Change, OPERATORS_WORD_LEVEL, Operation, Word};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Mutex;
 
 use super::making_up::make_up_for_all;
 use super::stories::{Case, Stories, Wanted};
 use crate::error::parse_body;
 use crate::names::NameError;
 use crate::{Admin, ApiError, Shared};
+
+/// The confirmations of a name's database and of its account's may both write that name.
+static GIVING_NAMES: Mutex<()> = Mutex::const_new(());
 
 #[derive(Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -98,6 +102,7 @@ async fn repeat_saved_renames(
         if keep.contains(&case.address) || keep.contains(&name) {
             continue;
         }
+        let _turn = GIVING_NAMES.lock().await;
         let owner = admin.meaning(&name).await?.into_account();
         if owner.is_some_and(|it| it.first_address != account.first_address) {
             let account = account.first_address.clone();
@@ -117,19 +122,26 @@ async fn settle_addresses(stories: &Stories<'_>, cases: &[Case]) -> Result<(), A
         .filter(|it| !stories.kept.contains(&it.address))
     {
         let wanted = stories.wanted(case).await?;
+        let orphan = case.orphan_in_the_way(&wanted).cloned();
         if case.wrong_recipient(&wanted).is_some() {
             disputed.push(case.address.clone());
         } else if let (Wanted::AliasOf(account), true) = (wanted, case.leads_nowhere()) {
-            missing.push((&case.address, account));
+            missing.push((&case.address, orphan, account));
         }
     }
     if !disputed.is_empty() {
         return Err(NameError::ChangedHands(disputed).into());
     }
-    for (alias, account) in missing {
-        // An earlier alias may have changed its record.
-        let account = stories.admin.account_named(&account.first_address).await?;
-        stories.admin.point(alias, &account, None).await?;
+    for (alias, orphan, account) in missing {
+        let (admin, _turn) = (stories.admin, GIVING_NAMES.lock().await);
+        if let Some(orphan) = orphan
+            && admin.meaning(alias).await?.alias() == Some(&orphan)
+        {
+            admin.remove_alias(alias, orphan).await?;
+        }
+        // An earlier alias or a rename may have changed its record.
+        let account = admin.account_named(&account.first_address).await?;
+        admin.point(alias, &account, None).await?;
         tracing::warn!(account = %account.first_address, %alias, "put back an alias that was undone");
     }
     Ok(())

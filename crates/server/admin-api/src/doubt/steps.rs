@@ -144,6 +144,10 @@ async fn free_address(
         }
         entries.add(Stage::DeleteAccount, what, &["user", "delete", address]);
     }
+    if let Some(orphan) = case.orphan_in_the_way(wanted) {
+        let what = format!("{address} was no longer an alias of {}", orphan.account);
+        entries.add(Stage::DeleteAlias, what, &["alias", "delete", address]);
+    }
     let (Some(account), Meaning::Alias(..)) = (wrong, &case.meaning) else {
         return Ok(());
     };

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use candor_cluster::{Holder, PresentAccount, Safeguard, Safeguards, Story};
 use candor_disk::DatabaseId;
 use candor_login::{Meaning, NamedAccount};
-use candor_mail::{AccountId, Address, Answer, Operation, Query, Refusal};
+use candor_mail::{AccountId, Address, Alias, Answer, Operation, Query, Refusal};
 use candor_protocol::MailService;
 use candor_store::Epoch;
 use futures_util::future::try_join_all;
@@ -195,6 +195,20 @@ impl Case {
             (Meaning::Alias(_, account), _) => Some(account),
             (Meaning::Unused | Meaning::Orphan { .. }, _) => None,
         }
+    }
+
+    /// An alias whose account is missing from a database in doubt is replaced only once it has been deleted.
+    pub fn orphan_in_the_way(&self, wanted: &Wanted) -> Option<&Alias> {
+        let Meaning::Orphan { alias, is_in_doubt } = &self.meaning else {
+            return None;
+        };
+        let is_in_the_way = match wanted {
+            Wanted::NewAccount => true,
+            Wanted::AliasOf(account) => account.first_address != alias.account,
+            Wanted::AliasOfLost(account) => *account != alias.account,
+            Wanted::AsItIs | Wanted::Nowhere | Wanted::AliasOfUnknown(_) => false,
+        };
+        (*is_in_doubt && is_in_the_way).then_some(alias)
     }
 
     pub fn leads_nowhere(&self) -> bool {

@@ -170,7 +170,11 @@ impl Admin {
         self.send(request).await.map(drop)
     }
 
-    async fn remove_alias(&self, address: &Address, alias: Alias) -> Result<(), ApiError> {
+    pub(crate) async fn remove_alias(
+        &self,
+        address: &Address,
+        alias: Alias,
+    ) -> Result<(), ApiError> {
         retire_name(&self.service, address, &alias).await?;
         Ok((self.swap_alias(address, Some(alias), None)).await?)
     }

@@ -106,9 +106,14 @@ fn of_copies(database: &DatabaseStatus, up: &BTreeSet<NodeId>) -> Vec<Problem> {
 }
 
 pub(super) fn describe_set_aside(id: DatabaseId, node: NodeId, path: &str) -> String {
+    let advice = match path.trim_end_matches('/').ends_with("-forced") {
+        // It is no whole copy.
+        true => "Nothing can be put back from it, but repair may need it. Run `candor verify`",
+        false => "See `candor incidents` and `candor database put-back`",
+    };
     format!(
         "ALARM: database {id}, on node {node}: {path} may hold mail that the database gave up. \
-         See `candor incidents` and `candor database put-back`, then move it elsewhere."
+         {advice}, then move it elsewhere."
     )
 }
 

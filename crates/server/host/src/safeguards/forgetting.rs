@@ -1,8 +1,8 @@
 //! What the coordinator can tell once every disk of a database has forgotten commits: journal/a-start-without-witness.md.
 
 use candor_disk::DatabaseId;
+use candor_mail::ValidityMark;
 use candor_mail::{Answer, CommitPoint, Operation, Query, Refusal};
-use candor_mail::{TIMELINE_RECORD_LEVEL, ValidityMark};
 use candor_replica::NotedCommit;
 use candor_store::Epoch;
 
@@ -15,9 +15,6 @@ const LEAD_OVER_CLOCK: u32 = 1 << 16;
 impl OrderNotes {
     /// Has the coordinator note that commit, so that the database waits if it loses it. Returns whether it did.
     pub async fn note_commit(&self, database: DatabaseId, commit: CommitPoint) -> bool {
-        if self.node.level() < TIMELINE_RECORD_LEVEL {
-            return true;
-        }
         let timeline = match self.calls.timeline_of(database).await {
             Ok(timeline) if timeline <= commit.epoch => timeline,
             _ => return false,
@@ -75,9 +72,6 @@ impl OrderNotes {
 
     /// `None` unless the database has had a start at which no copy vouched for the end of its log.
     async fn timeline_after_skip(&self, database: DatabaseId) -> Result<Option<Epoch>, Refusal> {
-        if self.node.level() < TIMELINE_RECORD_LEVEL {
-            return Ok(None);
-        }
         let query = Operation::Query(Query::Slots);
         match self.calls.ask_database(database, query).await? {
             Answer::Slots(report) => Ok((report.skips > 0).then_some(report.timeline)),

@@ -26,7 +26,7 @@ pub fn undone_by_restore_in(json: &[u8]) -> Safeguards {
 
 impl OrderNotes {
     /// Before anybody sees a UIDVALIDITY of the database, or confirms its accounts. Any node may do it,
-    /// and the first record stays. Below level 6 it does nothing.
+    /// and the first record stays. A cluster that is still to be raised to level 6 cannot.
     pub async fn open_timeline(&self, database: DatabaseId) -> Result<(), Refusal> {
         if self.node.level() < TIMELINE_RECORD_LEVEL || !self.node.has_gone_back(database) {
             return Ok(());

@@ -15,6 +15,7 @@ mod shared_places;
 mod source;
 #[cfg(test)]
 mod tests;
+mod withheld;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -127,7 +128,10 @@ async fn restore(
         Reader::Then(&mut archived, &source),
         Reader::Now(host, user),
     );
-    let timeline = then.timeline().await?;
+    let timeline = match then.timeline().await {
+        Err(OperationError::Refused(Refusal::NoSuchAccount)) => Err(OperationError::NoAccountThen),
+        found => found,
+    }?;
     let (service, revival) =
         revival::prepare(&*directory, &order, (&mut then, &source), &mut done).await?;
     service.begin(user).await?;
@@ -227,8 +231,10 @@ async fn restore(
                 let settled = settled.cloned().collect();
                 restore_subscriptions((&service, user), &old, settled, &mut done).await?;
             }
-            AccountPart::Uidls if is_made_anew => {
-                if then.has_kept_uidls().await? {
+            AccountPart::Uidls => {
+                let now = (&mut now, &present.shared);
+                withheld::mark_again((&service, user), (&mut then, &old), now).await?;
+                if is_made_anew && then.has_kept_uidls().await? {
                     let uidls = "the names that a former POP3 server gave to its messages. POP3 apps will fetch them again";
                     done.not_restored.push(uidls.to_owned());
                 }
@@ -267,7 +273,6 @@ async fn restore(
             | AccountPart::SpecialUses
             | AccountPart::Outbox
             | AccountPart::Subscriptions
-            | AccountPart::Uidls
             | AccountPart::HiddenMail
             | AccountPart::HeldMail => {}
         }

@@ -335,8 +335,12 @@ async fn put_back_account(
                     report.count(order, message, saving).await?;
                 }
             }
-            // They go by UIDs, and what is put back gets new ones.
-            AccountPart::Uidls => {}
+            AccountPart::Uidls if order.dry_run => {}
+            // The names go by UIDs, and what is put back gets new ones.
+            AccountPart::Uidls => {
+                let (then, now) = ((&mut then, &old), (&mut now, &present.shared));
+                super::withheld::mark_again((&service, user), then, now).await?
+            }
             AccountPart::Scripts => {
                 let service = Some(&service).filter(|_| !order.dry_run);
                 scripts = settings::put_back_scripts(service, (&mut then, &mut now), report).await;

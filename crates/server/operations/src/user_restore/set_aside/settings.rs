@@ -68,7 +68,8 @@ pub(super) async fn alias_difference(
     address: &Address,
 ) -> Result<Option<String>, OperationError> {
     let old = match then.ask(Query::Profile(None)).await {
-        Ok(Answer::Alias(alias)) => alias.account,
+        // Adding its account again saves a spelling note too.
+        Ok(Answer::Alias(alias)) if !address.is_of_spelling_note() => alias.account,
         Ok(_) | Err(OperationError::Refused(Refusal::NoSuchAccount)) => return Ok(None),
         Err(error) => return Err(error),
     };
