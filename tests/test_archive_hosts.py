@@ -65,6 +65,7 @@ class OntoRealHosts(ArchiveCase):
         for id in range(1, 7):
             launch(id)
         wait_until(lambda: status().count(" online ") == 6, "them", 60)
+        check(candor("database", "confirm-accounts", "--all", "--config", out / "node1.toml"))
         with contextlib.closing(Lmtp(f"127.0.0.1:{port + 1}")) as session:
             for user in users:
                 session.deliver(user, mail.message("after", 1000))

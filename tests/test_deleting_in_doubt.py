@@ -1,4 +1,4 @@
-"""Deleting on full disks, between a restore and the confirmation of the accounts."""
+"""Deleting on full disks after a restore, which may have undone a hold."""
 
 import os
 import shutil

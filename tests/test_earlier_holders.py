@@ -10,6 +10,8 @@ from harness.case import ClusterCase
 from harness.cluster import PASSWORD, Node, address
 from harness.disk import LOG_BYTES, PAGE_BYTES, Pages
 from harness.lmtp import LmtpError, stuffed
+from harness.metered_bucket import MeteredBucket
+from harness.restoring_fleet import RestoringFleet
 from harness.system import in_parallel, wait_until
 
 ANN, BOB, SALES = (f"{it}@example.test" for it in ("ann", "bob", "sales"))
@@ -178,6 +180,34 @@ class Grown(Holders, ClusterCase):
         self.add_account(moved)
         self.order("database confirm-accounts", "--all")
         self.assertGreater(self.validity(moved), HIGH)
+
+
+class ForcedAfterThePlan(Holders, ArchiveCase):
+    def test_a_fleets_restore_shows_higher_uidvalidities_than_the_source_did(self):
+        self.start(databases=1, users=8).wait_healthy()
+        self.flush()
+        before = moment()
+        self.order("database grow", "--to", 2)
+        moved = next(it for it in self.users() if self.cluster.database_of(it) == 1)
+        self.flush()
+        bucket = MeteredBucket(self.archive.path)
+        self.addCleanup(bucket.shutdown)
+        fleet = RestoringFleet(self.folder / "new", bucket, 3, "--archive-key", self.key, "--at", before)
+        self.addCleanup(fleet.destroy)
+        # The second timeline is far ahead of the clock.
+        for _ in range(2):
+            forcing.undo(self.cluster, [1], lambda: self.send(moved, "given up"), self.folder)
+            self.cluster.confirm_accounts()
+        shown = self.validity(moved)
+        self.flush()
+        self.cluster.destroy()
+        self.cluster = fleet
+        fleet.etcd.start()
+        in_parallel(Node.start, fleet.nodes)
+        fleet.wait_healthy()
+        for database in (0, 1):
+            fleet.living().admin("POST", f"/v1/databases/{database}/confirm-accounts")
+        self.assertGreater(self.validity(moved), shown)
 
 
 class Restored(Holders, ArchiveCase):

@@ -254,6 +254,7 @@ class PutBack(SetAsideCase):
         self.assertIn((done.returncode, self.mail_in("INBOX")), [(1, lost[:1]), (0, lost)], done.stdout)
 
     def test_scripts_return_and_undone_settings_are_named(self) -> None:
+        self.confirms_accounts = False
         self.start(databases=1, users=2, cache_mib=4).wait_healthy()
 
         def work() -> None:
@@ -267,6 +268,7 @@ class PutBack(SetAsideCase):
         for difference in (f"{ANN}:.*active Sieve script", f"{BOB}:.*its quota", f"sales@.*alias of {BOB}"):
             self.assertRegex(done.stdout, difference)
         self.succeed("database put-back", 0, "--accept-differences")
+        self.succeed("database confirm-accounts", 0)
         scripts = ManageSieve(self.cluster.living(), ANN).ok("LISTSCRIPTS")
         self.assertEqual((scripts.count('"main"'), "ACTIVE" in scripts, "put back" in scripts), (1, False, False))
 

@@ -93,4 +93,5 @@ class Space(ClusterCase):
         self.cluster = Cluster(self.folder / "restored", users=1)
         self.addCleanup(self.cluster.destroy)
         self.cluster.start()
+        self.cluster.confirm_accounts()
         self.assert_kept()

@@ -305,7 +305,8 @@ class Cluster:
         def give_word(verb):
             nonlocal result
             result = self.command(verb, "--all")
-            return result.returncode == 0
+            # Release 0.5.0 restrains no script.
+            return result.returncode == 0 or ("scripts" in verb and "404" in result.stderr)
 
         result = None
         for verb in ("database confirm-accounts", "database allow-scripts"):

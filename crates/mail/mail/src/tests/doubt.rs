@@ -11,13 +11,6 @@ impl Lone {
     /// What a mail server hears for Ann, at RCPT and at its end, and for an address without an account.
     fn answers_to_mail(&mut self) -> [Result<(), Refusal>; 3] {
         let delivery = self.new_call(ANN, Operation::Change(append(message(100))));
-        let delivery = Call {
-            request: Request {
-                incarnation: None,
-                ..delivery.request
-            },
-            ..delivery
-        };
         [
             self.ask(ANN, Query::Recipient).map(drop),
             self.call(&delivery).map(drop),

@@ -38,6 +38,7 @@ use crate::wire::{Question, Response};
 use remote::RemoteDisk;
 use staging::{Order, Outcome, Staging};
 
+const TIMELINES_TIMEOUT: Duration = Duration::from_secs(15);
 const THREADS: usize = 4;
 /// For each node. One takes up to 200 MiB of memory.
 const DATABASES_AT_ONCE: usize = 3;
@@ -260,8 +261,16 @@ impl Restoring {
         let source = &self.source;
         let history = self.history.get_or_try_init(async || {
             let (bucket, key) = (Bucket::open_with_backoff(&source.url)?, source.key.clone());
-            let chosen = History::choose(bucket, key, Some(&source.history), source.at).await;
-            chosen.inspect(|it| it.set_bounds(source.bounds.clone()))
+            let history = History::choose(bucket, key, Some(&source.history), source.at).await?;
+            history.set_bounds(source.bounds.clone());
+            // The source may have been forced on since the plan. But no database waits for another's part of the archive.
+            let pinning = tokio::time::timeout(TIMELINES_TIMEOUT, history.pin_timeline_floor());
+            if !matches!(pinning.await, Ok(Ok(()))) {
+                tracing::warn!(
+                    "some timelines cannot be listed, so the restore goes by those in its plan"
+                );
+            }
+            Ok::<_, ArchiveError>(history)
         });
         let history = self.runtime.block_on(history)?;
         history.reserve_timelines_for(restores.node.layout().cluster_id, LIFT_STEP_SECONDS);
