@@ -14,7 +14,7 @@ from harness.metered_bucket import MeteredBucket
 from harness.restoring_fleet import RestoringFleet
 from harness.system import in_parallel, wait_until
 
-ANN, BOB, SALES = (f"{it}@example.test" for it in ("ann", "bob", "sales"))
+ANN, SALES = "ann@example.test", "sales@example.test"
 NEXT_PASSWORD = "of-the-next-holder"
 HIGH = 3_000_000_000
 FIRST_DIRECTORY_PAGE = 3
@@ -58,7 +58,8 @@ class Forced(Holders, ClusterCase):
     def setUp(self):
         super().setUp()
         self.start(databases=2, users=16).wait_healthy()
-        self.first, self.second = ([it for it in map(address, range(16)) if self.cluster.database_of(it) == id] for id in (0, 1))
+        homes = {it: self.cluster.database_of(it) for it in map(address, range(16))}
+        self.first, self.second = ([it for it in homes if homes[it] == id] for id in (0, 1))
 
     def undo(self, databases, orders):
         forcing.undo(self.cluster, databases, orders, self.folder)
@@ -113,7 +114,8 @@ class Forced(Holders, ClusterCase):
             self.order("user suspend", name)
 
         self.undo([0], orders)
-        self.assertEqual(self.commands(), [f"{it} {name}" for it in ("user delete", "user add", "hold place", "user suspend")])
+        verbs = ("user delete", "user add", "hold place", "user suspend")
+        self.assertEqual(self.commands(), [f"{it} {name}" for it in verbs])
         self.pass_on(name)
         self.order("database confirm-accounts", 0)
         self.assertEqual(self.login_result(name, NEXT_PASSWORD), "CONTACTADMIN")
@@ -156,7 +158,8 @@ class Forced(Holders, ClusterCase):
             node.kill()
             Pages(node, 1).put({FIRST_DIRECTORY_PAGE: bytes(PAGE_BYTES)})
         in_parallel(Node.start, self.cluster.nodes)
-        wait_until(lambda: {it["state"] for it in self.cluster.databases().values()} == {"online"}, self.cluster.summary)
+        databases = self.cluster.databases
+        wait_until(lambda: all(it["state"] == "online" for it in databases().values()), self.cluster.summary)
         self.assertIn("Databases [1] are offline or have lost a page", self.refusal("database confirm-accounts", 0))
         self.assertEqual([self.code_for(it) for it in (name, bystander)], [250, 250])
         self.assertEqual(self.count(name), 1)

@@ -29,6 +29,7 @@ class RestoreCase(ArchiveCase):
         self.bucket = MeteredBucket(self.archive.path)
         self.addCleanup(self.bucket.shutdown)
         self.fleet = RestoringFleet(self.folder / "new", self.bucket, self.nodes, "--archive-key", self.key)
+        self.opened = set()
         self.addCleanup(self.fleet.destroy)
         self.fleet.etcd.start()
 
@@ -48,7 +49,9 @@ class RestoreCase(ArchiveCase):
 
     def confirm(self, database):
         """It does not wait for the other databases."""
-        self.fleet.living().admin("POST", f"/v1/databases/{database}/confirm-accounts")
+        if database not in self.opened:
+            self.fleet.living().admin("POST", f"/v1/databases/{database}/confirm-accounts")
+            self.opened.add(database)
 
     def reads_of(self, databases):
         reads = dict(self.bucket.reads).items()

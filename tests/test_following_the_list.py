@@ -92,7 +92,7 @@ class Operator(AccountSteps):
         with contextlib.closing(self.cluster.living().imap(person.name, person.password)) as session:
             subjects = {re.search(rb"number \d+ for \w+", it)[0].decode() for it in session.bodies().values()}
         self.assertEqual(person.subjects - subjects, set(), f"lost by {person}")
-        self.assertEqual({it for it in subjects if not it.endswith(f" for {person.number}")}, set(), f"read by {person}")
+        self.assertEqual([it for it in subjects if not it.endswith(f" for {person.number}")], [], f"read by {person}")
 
     def check_holds(self):
         for person in self.people.living():

@@ -154,8 +154,8 @@ class AmongFive(Forgetting, ArchiveCase):
             return database["state"] == "online" and one.id not in [it["node"] for it in database["copies"]]
 
         wait_until(has_rebuilt, lambda: f"the rebuild: {self.database(active)}", pause=0.3)
-        confirm = lambda: active.http("POST", "/v1/databases/0/confirm-accounts", f"Bearer {active.token}", {})
-        wait_until(lambda: confirm()[0] == 204, confirm)
+        confirming = ("POST", "/v1/databases/0/confirm-accounts", f"Bearer {active.token}", {})
+        wait_until(lambda: active.http(*confirming)[0] == 204, "the accounts to be confirmed")
         self.deliver(active, "after")
         wait_until(lambda: active.http("POST", "/v1/archive/flush", f"Bearer {active.token}", {})[0] == 200, "a flush")
         kill_together([active, joining])

@@ -26,7 +26,11 @@ class Restrained(AccountSteps, ClusterCase):
         """Their owners had switched them off."""
         for user, script in scripts.items():
             ManageSieve(self.cluster.living(), user).install(script)
-        switch_off = lambda: [ManageSieve(self.cluster.living(), it).ok('SETACTIVE ""') for it in scripts]
+
+        def switch_off():
+            for user in scripts:
+                ManageSieve(self.cluster.living(), user).ok('SETACTIVE ""')
+
         forcing.undo(self.cluster, [0], switch_off, self.folder)
         self.assertIn("allow-scripts", self.order("database confirm-accounts", 0))
 

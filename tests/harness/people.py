@@ -55,13 +55,14 @@ class People:
         adds = [lambda it=it: self.add(it) for it in free]
         deletions = [lambda it=it: self.delete(it) for it in living if len(living) > 2]
         names = [(it, name) for it in living for name in self.addresses if self.holders.get(name, it) is it]
+        locks = (self.new_password, self.suspend, self.hold)
         return [
             *(adds, adds, deletions, deletions),
             [lambda it=it, alias=alias: self.add_alias(alias, it) for it in living for alias in free],
             [lambda it=it: self.delete_alias(it) for it in aliases],
             [lambda it=it: self.delete_alias(it) for it in aliases],
             [lambda it=it, name=name: self.rename(it, name) for it, name in names if name != it.name],
-            [lambda it=it, lock=lock: lock(it) for it in living for lock in (self.new_password, self.suspend, self.hold)],
+            [lambda it=it, lock=lock: lock(it) for it in living for lock in locks],
             [lambda it=it: self.change_script(it) for it in living if not it.is_suspended],
         ]
 

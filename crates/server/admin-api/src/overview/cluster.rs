@@ -126,7 +126,7 @@ pub(super) fn problems(status: &ClusterStatus, supplement: &Supplement) -> Vec<P
     ] {
         let which = match databases.len() {
             0 => continue,
-            ..=MAX_DATABASES_NAMED => format!(
+            1..=MAX_DATABASES_NAMED => format!(
                 "Databases {:?}",
                 Vec::from_iter(databases.iter().map(|id: &DatabaseId| id.0))
             ),
