@@ -192,6 +192,7 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | [The console](console.md) | A static page over the API |
 | [The package](package.md) | It never starts or restarts a node |
 | [Orders that a forcing must not undo](safeguards.md) | etcd notes the last 64 of each database |
+| [Waiting for the operator](waiting-for-the-operator.md) | After a forcing or a restore nothing opens by that list |
 | [Removing a node](removing-on-evidence.md) | It searches its own disks, or the operator gives them up |
 | [UIDVALIDITYs that must not fall](validity-marks.md) | etcd and the archive keep the highest |
 | [A timeline opens with one record](timeline-record.md) | Its floor applies when a folder is read, and no account is written |

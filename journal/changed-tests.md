@@ -749,3 +749,19 @@ Nobody else has checked these. [The search](searching-for-chance-failures.md) ha
 | `test_a_copy_with_mail_that_two_disks_and_etcd_forgot_is_kept_and_replaced`, `test_no_node_number_is_used_again_after_an_unseen_restore` and the clone in `test_clones` hide their restore of etcd | They need one that no node notices, which was left to chance |
 | 25 assertions that a log has a line wait for it, for up to 10 s. Exact counts are still exact | A node waits for its log's thread for only 20 ms a second, and nothing promises more |
 | The relay of `test_far_site` and `test_slow_etcd` is a process of its own | It shared an interpreter with the load, so a link of 60 ms took up to 5.6 s. The delay and the load's settings are the same |
+
+## When everything came to wait for the operator
+
+Nobody else has checked these. [The decision](waiting-for-the-operator.md) has the reasons.
+
+| change | why |
+|---|---|
+| `ArchiveCase.restore`, `lose_and_force` and some tests of their own confirm the accounts and allow the scripts, unless the test sets `confirms_accounts = False` | Mail and logins wait until then. No assertion changed |
+| Tests in which a bystander logged in or got mail before the confirmation check that afterwards. Where "try again" was the only sign that an order was known, they now check that confirming suspends the account | Everybody gets "try again" now |
+| `test_validity_marks` and `test_crossed_forcings` read a UIDVALIDITY before the confirmation from an export | No login works then |
+| Four tests of an undone hold, and `test_deleting_in_doubt`, delete mail after the confirmation | Nobody can delete any before it |
+| `start_with_bystanders` is gone, and its tests have three nodes in place of ten | The seven others only made the list count as complete |
+| `test_an_order_that_can_be_saved_nowhere_is_not_applied` asserts the opposite, under a new name | That refusal was a bug |
+| Seven tests that pass an address on expect a refusal, and then repeat the change or give `--keep`. A restore now repeats renames | Confirming no longer leaves an address with an earlier holder unasked |
+| The simulation in `order_rules` is gone | It proved the list complete. `test_following_the_list` checks what follows from the list |
+| Three tests in `mail` pin their delivery to the account, or confirm first | A delivery that names no account waits |

@@ -1,4 +1,4 @@
-"""An order is saved in etcd or on the nodes first. It is applied even if neither can, since a forcing trusts no list."""
+"""An order is saved in etcd or on the nodes first. It holds even if neither can, since a forcing trusts no list."""
 
 from harness import forcing
 from harness.accounts import AccountSteps
