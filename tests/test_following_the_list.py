@@ -86,6 +86,8 @@ class Operator(AccountSteps):
             if result == "CONTACTADMIN":
                 self.order("user resume", person.name)
                 person.is_suspended = False
+            else:
+                self.assertEqual(result, "OK", person)
             self.check_mail(person)
 
     def check_mail(self, person):

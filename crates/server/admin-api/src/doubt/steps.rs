@@ -180,6 +180,11 @@ fn give_address(case: &Case, wanted: &Wanted, entries: &mut Entries) {
             );
             return entries.add(Stage::AddAlias, what, &[]);
         }
+        Wanted::AliasOf(account) if *account.name() == case.address => {
+            let first = account.first_address.as_str();
+            let what = format!("{address} had become the name of {first}");
+            return entries.add(Stage::AddAlias, what, &["user", "rename", first, address]);
+        }
         Wanted::AliasOf(account) => account.first_address.as_str(),
         Wanted::AliasOfLost(account) => account.as_str(),
     };

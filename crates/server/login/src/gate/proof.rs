@@ -127,19 +127,13 @@ impl<Service: MailService> Gate<Service> {
     }
 
     async fn find(&self, name: &Address) -> Result<Option<NamedAccount>, Denial> {
-        let meaning = Meaning::of(&self.service, name).await;
-        let account = meaning.or(Err(Denial::Unavailable))?.into_account();
-        let account = account.filter(|it| it.name() == name);
-        // A forcing or a restore may have undone a lockout, or the name's passing to another person.
-        let first_address = account.as_ref().map(|it| &it.first_address);
-        for address in first_address
-            .filter(|&it| it != name)
-            .into_iter()
-            .chain([name])
-        {
+        let meaning = (Meaning::of(&self.service, name).await).or(Err(Denial::Unavailable))?;
+        // A forcing or a restore may have undone the account, a lockout, or the name's passing to another person.
+        let behind_alias = meaning.alias().map(|it| &it.account);
+        for address in behind_alias.into_iter().chain([name]) {
             (self.service.require_open(address).await).or(Err(Denial::Unavailable))?;
         }
-        Ok(account)
+        Ok(meaning.into_account().filter(|it| it.name() == name))
     }
 
     /// For a client that has proved who it is.
