@@ -6,8 +6,10 @@ from collections.abc import Callable
 from harness import mail
 from harness.accounts import AccountSteps, maildir
 from harness.archive import ArchiveCase, moment
-from harness.cluster import CANDOR, address
-from harness.system import wait_until
+from harness.cluster import CANDOR, Node, address
+from harness.metered_bucket import MeteredBucket
+from harness.restoring_fleet import RestoringFleet
+from harness.system import in_parallel, wait_until
 from test_put_back import SetAsideCase
 from test_upgrades import OLDER, Steps
 
@@ -16,6 +18,7 @@ HIGH = 3_000_000_000
 
 
 class ChangingHands(AccountSteps, SetAsideCase):
+    confirms_accounts = False
     uses_etcd = True
 
     def test_a_deleted_account_that_comes_back_does_not_get_its_successors_name(self) -> None:
@@ -27,7 +30,9 @@ class ChangingHands(AccountSteps, SetAsideCase):
             self.order("user rename", ANN, NAME)
 
         self.lose_and_force(pass_the_address_on)
-        self.order("database confirm-accounts", 0)
+        self.assertIn(ANN, self.refusal("database confirm-accounts", 0))
+        self.assertCountEqual(self.order("user list").split(), [ANN, BOB])
+        self.order("database confirm-accounts", 0, "--keep", ANN, "--keep", NAME)
         self.assertCountEqual(self.order("user list").split(), [ANN, BOB])
         with contextlib.closing(self.cluster.living().lmtp()) as lmtp, self.assertRaisesRegex(Exception, "550"):
             lmtp.deliver(NAME, mail.message("for the newcomer"))
@@ -57,31 +62,31 @@ class ChangingHands(AccountSteps, SetAsideCase):
 
 
 class EtcdDown(AccountSteps, SetAsideCase):
+    confirms_accounts = False
     uses_etcd = True
 
-    def test_mail_needs_no_etcd_between_a_forcing_and_its_confirmation(self) -> None:
-        self.start_with_bystanders(users=2)
+    def test_mail_needs_no_etcd_after_a_forcing_and_its_confirmation(self) -> None:
+        self.start(databases=1, users=2).wait_healthy()
         self.order("user rename", ANN, NAME)
         self.lose_and_force(lambda: self.send(BOB, "given up"))
+        self.order("database confirm-accounts", 0)
         self.etcd.kill()
         self.send(BOB, "later")
         self.send(NAME, "for a name whose rename was kept")
 
-    def assert_only_a_disputed_name_waits(self, lose_etcd: Callable[[], None]) -> None:
-        self.start_with_bystanders(users=3)
+    def assert_a_disputed_name_waits(self, lose_etcd: Callable[[], None]) -> None:
+        self.start(databases=1, users=3).wait_healthy()
         self.lose_and_force(lambda: (self.order("user delete", ANN), self.order("user rename", BOB, ANN)))
         lose_etcd()
         for node in self.cluster.nodes:
-            with contextlib.closing(node.lmtp()) as lmtp:
-                lmtp.deliver(address(2), mail.message("it does not wait"))
             with contextlib.closing(node.lmtp()) as lmtp, self.assertRaisesRegex(Exception, "451"):
                 lmtp.deliver(ANN, mail.message("disputed"))
 
     def test_but_mail_for_a_name_that_has_gone_back_waits(self) -> None:
-        self.assert_only_a_disputed_name_waits(lambda: self.etcd.kill())
+        self.assert_a_disputed_name_waits(lambda: self.etcd.kill())
 
     def test_the_same_holds_while_etcd_hangs(self) -> None:
-        self.assert_only_a_disputed_name_waits(lambda: self.etcd.pause())
+        self.assert_a_disputed_name_waits(lambda: self.etcd.pause())
 
 
 class Migrated(AccountSteps, Steps):
@@ -96,6 +101,7 @@ class Migrated(AccountSteps, Steps):
 
 
 class ForcedAmidAnUpgrade(Migrated, SetAsideCase):
+    confirms_accounts = False
     uses_etcd = True
 
     def test_a_forcing_that_undoes_the_finish(self) -> None:
@@ -109,16 +115,17 @@ class ForcedAmidAnUpgrade(Migrated, SetAsideCase):
         self.start_older(databases=1, users=3)
         self.replace(self.cluster.nodes, CANDOR)
         self.lose_and_force(lambda: (self.migrate(), self.order("user suspend", address(2))))
-        raised = self.first_validity(ANN)
+        raised = self.exported_validity(ANN)
         self.assertGreater(raised, HIGH)
         for build in (OLDER, CANDOR):
             self.replace(self.cluster.nodes, build)
-            self.assertEqual(self.first_validity(ANN), raised)
             self.assertEqual(self.login_result(address(2)), "UNAVAILABLE")
+        self.assertEqual(self.exported_validity(ANN), raised)
         self.finish()
+        self.assertEqual(self.exported_validity(ANN), raised)
+        self.order("database confirm-accounts", 0)
         self.assertEqual(self.first_validity(ANN), raised)
         self.assertGreater(self.first_validity(BOB), HIGH)
-        self.order("database confirm-accounts", 0)
         self.assertEqual(self.login_result(address(2)), "CONTACTADMIN")
         self.assertIn("Put back 2 messages", self.order("database put-back", 0, "--with-deleted"))
 
@@ -137,3 +144,21 @@ class RestoredAcrossAnUpgrade(Migrated, ArchiveCase):
         self.cluster = self.restore("earlier", "--at", before)
         self.assertGreater(self.first_validity(ANN), HIGH)
         self.assertEqual(self.mailbox(BOB), kept)
+
+    def test_a_fleet_that_restores_itself_does_not_finish_the_upgrade(self) -> None:
+        self.start_older(databases=2, users=2)
+        self.send(BOB, "kept")
+        self.flush()
+        kept = self.mailbox(BOB)
+        self.cluster.destroy()
+        bucket = MeteredBucket(self.archive.path)
+        self.addCleanup(bucket.shutdown)
+        self.cluster = RestoringFleet(self.folder / "new", bucket, 3, "--archive-key", self.key)
+        self.addCleanup(self.cluster.destroy)
+        self.cluster.etcd.start()
+        in_parallel(Node.start, self.cluster.nodes)
+        self.cluster.wait_healthy()
+        for database in (0, 1):
+            self.cluster.living().admin("POST", f"/v1/databases/{database}/confirm-accounts")
+        self.assertEqual(self.mailbox(BOB), kept)
+        self.assertEqual(self.upgrade()["level"], self.old_level)

@@ -21,6 +21,7 @@ class NewNames(NamesCase):
         self.assertIn('"name_unresolved": true', self.succeed("user history", NEW, "--json"))
 
     def test_lost_mail_is_put_back_by_the_new_name(self):
+        self.confirms_accounts = False
         self.start(databases=1, users=2, cache_mib=4).wait_healthy()
         lost = []
 
@@ -33,6 +34,7 @@ class NewNames(NamesCase):
         for name in (NEW, INFO):
             said = self.succeed("database put-back", 0, "--user", name, "--accept-differences")
             self.assertRegex(said, "its name\nPut back 1 message")
+        self.succeed("database confirm-accounts", 0, "--keep", NEW)
         self.assertEqual([mail.without_trace(it) for it in self.bodies(ANN) + self.bodies(INFO)], lost)
 
     def test_patterns_and_punctuation_make_no_alias(self):

@@ -56,10 +56,6 @@ pub enum ApiError {
     )]
     OrderUnnoted(DatabaseId),
     #[error(
-        "nothing was changed. While etcd is away, this order needs its database and a majority of the nodes. Try again once they or etcd are back"
-    )]
-    OrderUnsaved,
-    #[error(
         "a rename needs etcd, which took no note of it. The new name is only an alias so far. Repeat this once etcd is back"
     )]
     RenameUnnoted,
@@ -258,6 +254,7 @@ impl IntoResponse for ApiError {
             Self::Operation(OperationError::CannotForce(_) | OperationError::CannotGrow(_)) => {
                 StatusCode::CONFLICT
             }
+            Self::Operation(OperationError::NoAccountThen) => StatusCode::NOT_FOUND,
             Self::Operation(_) => StatusCode::SERVICE_UNAVAILABLE,
             Self::NoSuchDatabase(_)
             | Self::NoSuchNode(_)
@@ -298,7 +295,6 @@ impl IntoResponse for ApiError {
             | Self::RevocationUnsaved
             | Self::KickIncomplete { .. }
             | Self::OrderUnnoted(_)
-            | Self::OrderUnsaved
             | Self::FirstLimitUnsaved(_)
             | Self::RenameUnnoted
             | Self::OrderUnarchived

@@ -84,6 +84,7 @@ fn histories_that_part_give_their_messages_other_ids() {
         let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
         lone.skips = skips;
         timeline.into_iter().for_each(|it| lone.lead_in(Epoch(it)));
+        lone.must(ANN, Change::ConfirmAccounts);
         lone.save_three()
     });
     assert_eq!(BTreeSet::from_iter(ids.concat()).len(), 3 * histories.len());

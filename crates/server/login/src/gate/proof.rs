@@ -127,21 +127,13 @@ impl<Service: MailService> Gate<Service> {
     }
 
     async fn find(&self, name: &Address) -> Result<Option<NamedAccount>, Denial> {
-        let meaning = Meaning::of(&self.service, name).await;
-        let account = meaning.or(Err(Denial::Unavailable))?.into_account();
-        let account = account.filter(|it| it.name() == name);
-        if let Some(it) = &account {
-            let (address, incarnation) = (&it.first_address, it.profile.incarnation);
-            let check = self
-                .service
-                .require_no_undone_lockout(address, Some(incarnation));
-            check.await.or(Err(Denial::Unavailable))?;
-            if address != name {
-                let check = self.service.require_no_undone_lockout(name, None);
-                check.await.or(Err(Denial::Unavailable))?;
-            }
+        let meaning = (Meaning::of(&self.service, name).await).or(Err(Denial::Unavailable))?;
+        // A forcing or a restore may have undone the account, a lockout, or the name's passing to another person.
+        let behind_alias = meaning.alias().map(|it| &it.account);
+        for address in behind_alias.into_iter().chain([name]) {
+            (self.service.require_open(address).await).or(Err(Denial::Unavailable))?;
         }
-        Ok(account)
+        Ok(meaning.into_account().filter(|it| it.name() == name))
     }
 
     /// For a client that has proved who it is.
