@@ -8,6 +8,7 @@ import contextlib
 import os
 import re
 import shlex
+import shutil
 
 from harness import forcing, mail
 from harness.accounts import AccountSteps
@@ -110,6 +111,9 @@ class Forced(Operator, ClusterCase):
         cluster, dice = self.cluster, self.people.dice
         forced = sorted(dice.sample(range(DATABASES), dice.randint(1, DATABASES)))
         self.people.story.append(f"-- in databases {forced}")
+        # A node keeps only a few.
+        for entry in cluster.dir.glob("node*/data/set-aside/*"):
+            shutil.rmtree(entry)
         forcing.undo(cluster, forced, orders, self.folder)
 
     def test_first_history(self):

@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import subprocess
 import tempfile
 from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
@@ -64,7 +65,11 @@ def undo(cluster: Cluster, databases: list[int], work: Callable[[], object], fol
     cluster.wait_healthy()
     cluster.checkpoint()
     with tempfile.TemporaryDirectory(dir=folder) as copies:
-        before = {node: node.copy_disk(Path(copies, str(node.id))) for node in others}
+        before = {node: Path(copies, str(node.id)) for node in others}
+        for node, disk in before.items():
+            disk.mkdir()
+            folders = [node.data / f"db{it}" for it in databases]
+            subprocess.run(["cp", "-a", "--sparse=always", *folders, disk], check=True)
         work()
         # The record then names an epoch that the old copies lack, so the database waits.
         for database in set(databases) - cluster.active_on(others[0]):

@@ -116,9 +116,10 @@ async fn list_case(
                 lacks_account: matches!(lack, Lack::OrderAndAccount),
             });
         }
-        let is_listed = match case.was_deleted() {
-            true => case.story.is_for_next_holder(note) && !note.safeguard.is_of_rename(),
-            false => is_lacking || note.safeguard == Safeguard::Unknown,
+        let is_listed = if will_have_account && !has_account {
+            case.story.binds(note, None) && !note.safeguard.is_of_rename()
+        } else {
+            !case.was_deleted() && (is_lacking || note.safeguard == Safeguard::Unknown)
         };
         if is_listed {
             list_order(note, has_account, will_have_account, &mut entries);
