@@ -116,6 +116,9 @@ A minute after the last reading, 709,994 idlers knew how many messages their inb
 All six were among their driver's first 200 users of 8,000. Those are read first, while the fleet is still loaded, but they are also the busiest. The driver should read such an inbox again before it complains.
 That all six had one too many speaks for the first cause, since lost news would also have hidden deliveries. It does not prove it.
 
+[Idlers behind a relay](bugs/idlers-went-deaf-behind-a-relay.md) do not explain it, by reading. That deafness ended when the node reached etcd or any copy again, and the lost site had returned before this count.
+The run was not repeated. Whatever loses a notice now delays an idler by two minutes at most.
+
 ## Wrong guesses
 
 - That the driver was half of the collapse of run 1. Under a sound one, run 2 was as bad.

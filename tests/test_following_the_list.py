@@ -53,7 +53,8 @@ class Operator(AccountSteps):
                     lmtp.deliver(address, mail.message(subject))
                 except LmtpError as error:
                     code = str(error)[:3]
-            self.assertIn(code, ["250" if holder else "550"] + ["451"] * may_wait, address)
+            # The alias of a lost account waits for good, if another account has been added in its place.
+            self.assertIn(code, ["250"] + ["451"] * may_wait if holder else ["550", "451"], address)
             if code == "250" and not holder.discards:
                 holder.subjects.add(subject)
 

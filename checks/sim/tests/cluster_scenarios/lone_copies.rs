@@ -203,6 +203,34 @@ fn mail_that_it_took_alone_outlasts_two_disks_that_forget() {
 }
 
 #[test]
+fn an_operators_word_does_not_let_it_go_on_without_any_stand_in() {
+    for seed in 0..2 {
+        let cluster = &mut in_two_sites(seed);
+        go_on_alone(cluster, LONE);
+        cluster.stop_noting_commits();
+        cluster.back_up_disk(LONE);
+        cluster.deliver_to(LONE, COLD, 50_000).unwrap();
+        STAND_INS
+            .into_iter()
+            .for_each(|it| cluster.hang_own_files(it));
+        cluster.roll_back_disk(LONE);
+        cluster.start(LONE);
+        for _ in 0..3 {
+            vouch(cluster);
+        }
+        assert_eq!(cluster.active(), None);
+        assert_eq!(
+            waits_for(cluster, LONE),
+            Some(WaitReason::NoStandInOfLoneCopy)
+        );
+        STAND_INS.into_iter().for_each(|it| cluster.free_disk(it));
+        vouch(cluster);
+        assert!(cluster.run_until(10 * SECOND, |it| it.active() == Some(LONE)));
+        cluster.read_inbox(LONE, COLD).unwrap();
+    }
+}
+
+#[test]
 fn it_goes_on_with_notes_while_one_stand_in_is_down() {
     for stand_in in STAND_INS {
         moving_in(in_two_sites, |cluster, _| {
@@ -224,8 +252,12 @@ fn full_stand_ins_make_mail_wait_and_drop_none() {
         give_room(cluster, cluster.stand_in_bytes(NEW) as u64 + 1_000_000);
         let is_refused = |_| cluster.deliver_to(LONE, COLD, 100_000).is_none();
         assert!((0..100).any(is_refused));
-        assert_eq!(waits_for(cluster, LONE), Some(WaitReason::NoSecondCopy));
+        let is_put_off = (cluster.two_disks()).is_some_and(|it| !it.without_room.is_empty());
+        assert!(is_put_off || waits_for(cluster, LONE) == Some(WaitReason::NoSecondCopy));
         move_copy(cluster, PAIR[0], NEW);
+        // The other stand-in is still the only third disk.
+        give_room(cluster, AMPLE_ROOM_BYTES);
+        assert!(cluster.run_until(SECOND, |it| it.two_disks().is_none()));
         assert_delivers_within(cluster, LONE, SECOND);
         cluster.declare_site_gone(None);
     });
@@ -255,6 +287,42 @@ fn where_nothing_shows_the_end_of_its_log_it_waits_and_can_be_forced_by_itself()
             cluster.declare_site_gone(None);
         });
     }
+}
+
+/// Its log had a tail that the other site never got, and the forced epoch begins after that.
+#[test]
+fn its_stand_ins_have_its_mail_after_a_forcing_too() {
+    moving_in(with_operator, |cluster, _| {
+        lead_from(cluster, LONE);
+        stop_clients(cluster);
+        lose_the_pair(cluster);
+        assert_eq!(cluster.deliver(LONE), None);
+        STAND_INS
+            .into_iter()
+            .for_each(|it| cluster.empty_stand_in(it));
+        restart(cluster, LONE);
+        cluster.declare_site_gone(Some(0));
+        vouch(cluster);
+        cluster.force(&cluster.loss().unwrap());
+        assert!(cluster.run_until(3 * SECOND, |it| it.active() == Some(LONE)));
+        cluster.deliver_to(LONE, COLD, 50_000).unwrap();
+        let end = cluster.status(LONE).unwrap().log_end;
+        cluster.replace_folder(LONE);
+        cluster.declare_site_gone(None);
+        [LONE]
+            .into_iter()
+            .chain(PAIR)
+            .for_each(|it| cluster.start(it));
+        let keeps_all = |it: &Cluster| it.loss().is_some_and(|it| it.kept_with_stand_ins >= end);
+        assert!(
+            cluster.run_until(10 * SECOND, keeps_all),
+            "{:?}",
+            cluster.loss()
+        );
+        cluster.force(&cluster.loss().unwrap());
+        assert!(cluster.run_until(10 * SECOND, Cluster::is_healthy));
+        assert!(cluster.status(cluster.active().unwrap()).unwrap().log_end > end);
+    });
 }
 
 #[test]

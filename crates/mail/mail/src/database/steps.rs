@@ -55,6 +55,9 @@ impl Database {
         if self.jobs.get(&id).and_then(Job::answer).is_some() {
             return self.answer(id);
         }
+        if self.awaits_uid_range(id) {
+            return;
+        }
         let Some(attempt) = &mut self.admit(id, now) else {
             return;
         };
@@ -76,6 +79,7 @@ impl Database {
         let job = self.jobs.get_mut(&id)?;
         let (account, operation) = (&job.call.request.account, &job.call.request.operation);
         time.may_lack_holds = self.undone_holds.are_possible();
+        time.allowed_uid_ranges = job.new_uid_ranges * u64::from(matches!(job.stage, Stage::Run));
         if job.share == Share::ToAsk
             && !operation.controls_access()
             // An operator needs this first, to control a renamed account's access.
@@ -305,6 +309,10 @@ impl Database {
             }
             Err(Stop::Unfinished) => Ok(Stage::Resume),
             Err(Stop::Unreserved(id)) => Ok(Stage::Reserve(id)),
+            Err(Stop::NewUidRanges(ranges)) => {
+                job.new_uid_ranges = ranges;
+                Ok(Stage::Run)
+            }
             // The change is made, and only its receipt is lost. `NewEra` would have it sent again.
             Err(Stop::Refused(Refusal::NewEra(_))) if job.has_begun => Err(Refusal::Unavailable),
             // A step is refused, for lack of room, say. Someone will take it later.
@@ -337,6 +345,9 @@ impl Database {
 
     /// Tells the database's other parts what the job has done.
     fn note_effects(&mut self, attempt: &Attempt) {
+        if attempt.time.allowed_uid_ranges > 0 && self.log_end() > attempt.start {
+            self.note_uid_ranges(attempt.id, self.log_end());
+        }
         let (end, job) = (self.log_end(), job!(self, attempt));
         let (account, operation) = (&job.call.request.account, &job.call.request.operation);
         if extends_lease(operation) {
@@ -367,7 +378,9 @@ impl Database {
 
     /// If the job has found its answer.
     fn prepare_answer(&mut self, attempt: &Attempt) {
+        let tells_of = self.log_behind_answer(&self.jobs[&attempt.id]);
         let (has_written, job) = (self.log_end() > attempt.start, job!(self, attempt));
+        job.tells_of = tells_of;
         let Stage::Answered(result) = &mut job.stage else {
             return;
         };
@@ -408,10 +421,10 @@ impl Database {
         if let Some(proof) = job.proof.filter(|&proof| !self.replica.is_proven(proof)) {
             return self.awaiting_proof.entry(proof).or_default().push(id);
         }
-        if job.confirms_change() && !self.replica.secure(job.log_end) {
-            self.awaiting_third_party.insert((job.log_end, id));
+        if self.awaits_note(id, self.note_before_answer(id)) || self.awaits_third_disk(id) {
             return;
         }
+        let job = self.jobs.get_mut(&id).expect("it was just there");
         if let Stage::Answered(result) = std::mem::replace(&mut job.stage, Stage::Run) {
             self.finish(id, *result);
         }

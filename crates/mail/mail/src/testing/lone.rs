@@ -81,6 +81,7 @@ impl Lone {
             served_seconds: self.served_seconds,
             cluster_level: self.cluster_level,
             may_lack_holds: true,
+            allowed_uid_ranges: u64::MAX,
         }
     }
 
