@@ -121,7 +121,7 @@ pub(super) async fn find_lack(
     let binds_alias = matches!(note.safeguard, Safeguard::Suspension | Safeguard::LegalHold);
     Ok(match &case.meaning {
         Meaning::FirstAddress(account) if revokes_nothing(note, account) => Lack::Nothing,
-        Meaning::FirstAddress(account) if is_renamed_again(note, account) => Lack::Nothing,
+        Meaning::FirstAddress(account) if has_no_name_back(case, note, account) => Lack::Nothing,
         Meaning::FirstAddress(account) => Lack::Order(Box::new(account.clone())),
         _ if case.story.has_later_deletion(note) || note.is_for_name() => Lack::Nothing,
         Meaning::Unused => Lack::OrderAndAccount,
@@ -144,8 +144,17 @@ fn revokes_nothing(note: &SafeguardNote, account: &NamedAccount) -> bool {
     account.profile.account.password_hash != LOCKED_HASH && passwords.all(|it| it.name != *name)
 }
 
-fn is_renamed_again(note: &SafeguardNote, account: &NamedAccount) -> bool {
-    matches!(&note.safeguard, Safeguard::GivenUpName(name) if account.name().as_str() != name)
+/// Of a name that was given up: the account has another, or had taken that one again, or was added since.
+fn has_no_name_back(case: &Case, note: &SafeguardNote, account: &NamedAccount) -> bool {
+    let Safeguard::GivenUpName(name) = &note.safeguard else {
+        return false;
+    };
+    let takes_it_again = |it: &SafeguardNote| {
+        it.commit > note.commit && it.safeguard == Safeguard::NewName(name.clone())
+    };
+    account.name().as_str() != name
+        || case.present.is_some_and(|it| it.is_new)
+        || case.story.orders.iter().any(takes_it_again)
 }
 
 /// For a suspension or a hold.

@@ -117,7 +117,9 @@ async fn list_case(
             });
         }
         let is_listed = if will_have_account && !has_account {
-            case.story.binds(note, None) && !note.safeguard.is_of_rename()
+            case.story.binds(note, None)
+                && !note.safeguard.is_of_rename()
+                && !matches!(note.safeguard, Safeguard::GivenUpName(_))
         } else {
             !case.was_deleted() && (is_lacking || note.safeguard == Safeguard::Unknown)
         };
