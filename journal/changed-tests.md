@@ -755,6 +755,28 @@ Nobody else has checked these. [The search](searching-for-chance-failures.md) ha
 | `test_cold_and_held_mail_outlasts_expiry_a_growth_and_restores_and_stays_out_of_sight` cools all seven messages before one is expunged under the hold | It counted six afterwards, but a background walk can cool the seventh first. The count is still exact |
 | A test that moves clocks fails unless a process has read one of them while it was wrong | Stricter |
 
+## Scripts and ManageSieve
+
+Nobody else has checked this.
+
+| change | why |
+|---|---|
+| `test_a_sieve_client_that_closes_its_sending_half_can_make_changes` has moved to `test_half_closed_sieve`, and is no longer expected to fail | The bug is fixed. It now pauses a node without the active, and also tries a whole session in one packet |
+## When everything came to wait for the operator
+
+Nobody else has checked these. [The decision](waiting-for-the-operator.md) has the reasons.
+
+| change | why |
+|---|---|
+| `ArchiveCase.restore`, `lose_and_force` and some tests of their own confirm the accounts and allow the scripts, unless the test sets `confirms_accounts = False` | Mail and logins wait until then. No assertion changed |
+| Tests in which a bystander logged in or got mail before the confirmation check that afterwards. Where "try again" was the only sign that an order was known, they now check that confirming suspends the account | Everybody gets "try again" now |
+| `test_validity_marks` and `test_crossed_forcings` read a UIDVALIDITY before the confirmation from an export | No login works then |
+| Four tests of an undone hold, and `test_deleting_in_doubt`, delete mail after the confirmation | Nobody can delete any before it |
+| `start_with_bystanders` is gone, and its tests have three nodes in place of ten | The seven others only made the list count as complete |
+| `test_an_order_that_can_be_saved_nowhere_is_not_applied` asserts the opposite, under a new name | That refusal was a bug |
+| Seven tests that pass an address on expect a refusal, and then repeat the change or give `--keep`. A restore now repeats renames | Confirming no longer leaves an address with an earlier holder unasked |
+| The simulation in `order_rules` is gone | It proved the list complete. `test_following_the_list` checks what follows from the list |
+| Three tests in `mail` pin their delivery to the account, or confirm first | A delivery that names no account waits |
 ## Only failures lead to two disks
 
 Nobody else has checked these. [The rule](only-failures-lead-to-two-disks.md) now waits for a third disk that these tests had shown to be passed over.

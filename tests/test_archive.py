@@ -133,6 +133,7 @@ class InAFolder(Anywhere, ArchiveCase):
         restored = cluster.Cluster(self.folder / "part", users=1)
         self.addCleanup(restored.destroy)
         restored.start()
+        restored.command("database confirm-accounts", 0).check_returncode()
         self.deliver([kept], cluster=restored)
         self.assertRaisesRegex(LmtpError, "^451", self.deliver, [lost], cluster=restored)
 

@@ -66,6 +66,7 @@ class Damage(ArchiveCase):
         cluster = Cluster(self.folder / name, users=0)
         self.addCleanup(cluster.destroy)
         cluster.start()
+        cluster.confirm_accounts()
         return self.all_mail(cluster)
 
     def test_each_kind_of_object_is_removed_damaged_and_unreadable_in_turn(self) -> None:

@@ -152,7 +152,6 @@ class PutBack(SetAsideCase):
         self.do(rf"CREATE {folder} (USE (\Junk))", "SELECT INBOX", f"MOVE 1 {folder}")
         exemption = ("user special-use", ANN, folder, "none")
         self.lose_and_force(lambda: self.succeed(*exemption))
-        self.succeed("database confirm-accounts", 0)
         self.succeed("expiry set", "--junk", "2s", "--trash", "never", "--allow-short")
         wait_until(lambda: not self.mail_in(folder), "the message to expire", 60, pause=0.5)
         self.succeed(*exemption)
@@ -201,7 +200,6 @@ class PutBack(SetAsideCase):
         self.succeed("migrate", BOB, "--from", maildir(self.folder / "source", 3_000_000_000, "migrated"))
         self.deliver(ANN, "old")
         self.lose_and_force(lambda: self.do("CREATE Empty"))
-        self.succeed("database confirm-accounts", 0)
         self.assertIn('it has the folder "Empty"', self.cluster.command("database put-back", 0).stdout)
 
     def test_undone_flags_moves_and_folders_are_named_and_later_flags_are_not(self) -> None:
@@ -256,6 +254,7 @@ class PutBack(SetAsideCase):
         self.assertIn((done.returncode, self.mail_in("INBOX")), [(1, lost[:1]), (0, lost)], done.stdout)
 
     def test_scripts_return_and_undone_settings_are_named(self) -> None:
+        self.confirms_accounts = False
         self.start(databases=1, users=2, cache_mib=4).wait_healthy()
 
         def work() -> None:
@@ -269,6 +268,7 @@ class PutBack(SetAsideCase):
         for difference in (f"{ANN}:.*active Sieve script", f"{BOB}:.*its quota", f"sales@.*alias of {BOB}"):
             self.assertRegex(done.stdout, difference)
         self.succeed("database put-back", 0, "--accept-differences")
+        self.succeed("database confirm-accounts", 0)
         scripts = ManageSieve(self.cluster.living(), ANN).ok("LISTSCRIPTS")
         self.assertEqual((scripts.count('"main"'), "ACTIVE" in scripts, "put back" in scripts), (1, False, False))
 

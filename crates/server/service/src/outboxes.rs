@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use candor_cluster::LoginTarget;
 use candor_disk::DatabaseId;
 use candor_mail::{Answer, DueRedirect, Operation, Query};
 use candor_protocol::filter::{Retries, Settings};
@@ -71,14 +70,11 @@ impl Sender {
                 return Some(begun);
             }
             // What an intruder may have queued stays due. It goes to INBOX if `confirm-accounts` suspends the account.
-            let undone = host.order_notes().unconfirmed_orders(self.database).await;
-            let undone = undone.ok()?;
+            host.calls().require_open(self.database).await.ok()?;
             for redirect in due {
-                if !undone.bars_login(redirect.account.as_str(), LoginTarget::Older) {
-                    let sender = self.clone();
-                    let is_new = self.retries.begin(redirect, move || sender.can_send());
-                    begun += usize::from(is_new.await);
-                }
+                let sender = self.clone();
+                let is_new = self.retries.begin(redirect, move || sender.can_send());
+                begun += usize::from(is_new.await);
             }
         }
     }

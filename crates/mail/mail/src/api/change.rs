@@ -258,6 +258,11 @@ pub enum Change {
     Cold(Box<ColdChange>),
     /// Each names its answer. From level 7 on.
     Withdrawal(Box<WithdrawalChange>),
+    /// Like `EditScripts`, but `Unavailable` unless [`Query::ScriptEdits`] would give `known`. From level 7 on.
+    EditKnownScripts {
+        edit: ScriptEdit,
+        known: u32,
+    },
     /// Like `Append` to INBOX, for a sender that has not looked the address up. Refused with `NoSuchAccount`
     /// unless it is that of an account with no active script and no other name. From level 7 on.
     AppendIfPlain {
@@ -265,6 +270,8 @@ pub enum Change {
     },
     /// `Delivered`.
     Deliver(Box<Delivery>),
+    /// `Done`. From level 7 on.
+    OperatorsWord(super::Word),
 }
 
 pub const MAX_UIDL_PART_BYTES: usize = 128 << 10;
@@ -304,6 +311,7 @@ impl Change {
             | Self::StoreKnown { .. }
             | Self::SetUses { .. }
             | Self::EditScripts(_)
+            | Self::EditKnownScripts { .. }
             | Self::KeepUidls { .. }
             | Self::GiveUp { .. }
             | Self::GiveUpHidden(_)
@@ -322,7 +330,7 @@ impl Change {
             Self::NoteSending { step, .. } => matches!(step, SendingStep::Withdraw),
             // A rehash names the hash that it replaces, and a claimed upload can't be abandoned.
             // Nothing is saved under a lost page. A redirect's id names its message.
-            // A withdrawal names UIDs, which its reinstatement does not give again.
+            // A withdrawal destroys nothing, and is kept in order by `WithdrawalChange::Fence`.
             Self::Rehash { .. }
             | Self::AbandonUpload { .. }
             | Self::CreateAccounts(_)
@@ -332,6 +340,7 @@ impl Change {
             | Self::EditNames(NameEdit::Retire { .. } | NameEdit::Renumber { .. })
             | Self::EditNames(NameEdit::RaiseAbove { .. })
             | Self::ConfirmAccounts
+            | Self::OperatorsWord(_)
             | Self::Timeline(..)
             | Self::Cold(_)
             | Self::Withdrawal(_)

@@ -169,9 +169,17 @@ pub enum Query {
     Cold(ColdQuery),
     /// `Scanned`. From level 7 on.
     Scan(Box<Scan>),
+    /// `RunningScript`. From [`super::INCIDENTS_LEVEL`] on.
+    RunningScript,
+    /// `ScriptEdits`. From [`super::SCRIPT_EDITS_LEVEL`] on.
+    ScriptEdits,
     /// `Withdrawal`. From level 7 on.
     Withdrawal(Box<WithdrawalQuery>),
     /// `Quota`, with nothing used: the one that this deleted account had last, which a revival gives it.
     /// The refusal is `NoSuchAccount` if the address has forgotten it. From level 7 on.
     LastQuota(super::Incarnation),
+    /// `Done`, or the refusal `AccountsInDoubt` while all mail and logins wait. From level 7 on.
+    AccountsOpen,
+    /// `Restraint`. From level 7 on.
+    Restraint,
 }

@@ -153,8 +153,18 @@ pub enum Answer {
     Timeline(super::TimelineReport),
     Cold(Box<ColdAnswer>),
     Scanned(Box<Scanned>),
+    ScriptEdits(u32),
+    RunningScript {
+        /// That of the active script, unless the account is suspended.
+        source: Option<Bytes>,
+        outbox_stops: u32,
+    },
     Withdrawal(Box<WithdrawalAnswer>),
     Indexed(u32),
+    /// Whether the account's scripts are from before a forcing or a restore, and must drop and send nothing.
+    Restraint(bool),
+    /// A `Recipient` or `NamedRecipient` with such a script.
+    RestrainedRecipient(Box<Answer>),
 }
 
 /// All that POP3 lists of a message.

@@ -37,7 +37,7 @@ use candor_store::{Epoch, JobId, PageId, Position};
 use crate::folder::recent::Claims;
 use crate::job::{Stride, Time};
 use crate::quarantine::Quarantine;
-use crate::retention::undone_holds::{UndoneHold, UndoneHolds};
+use crate::retention::undone_holds::UndoneHolds;
 use crate::{AccountKey, Call, CommitPoint, Operation, Owner, Refusal, Reply};
 use job::Job;
 use late_changes::LateChanges;
@@ -435,7 +435,7 @@ impl Database {
             timeline: self.timeline,
             skips: self.replica.skips(),
             served_seconds: self.served.elapsed().as_secs(),
-            undone_hold: UndoneHold::Possible,
+            may_lack_holds: true,
             allowed_uid_ranges: 0,
             cluster_level: (self.cluster_level.as_ref()).map(|it| it.load(Ordering::Relaxed)),
         }

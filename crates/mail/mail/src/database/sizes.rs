@@ -10,7 +10,11 @@ pub fn change_bytes(change: &Change) -> usize {
             let keyword_bytes: usize = keywords.map(|it| size_of_val(it) + it.len()).sum();
             batch.end_of_spool.len() + size_of_val(&batch.messages[..]) + keyword_bytes
         }
-        Change::EditScripts(crate::ScriptEdit::Put { source, .. }) => source.len(),
+        Change::EditScripts(crate::ScriptEdit::Put { source, .. })
+        | Change::EditKnownScripts {
+            edit: crate::ScriptEdit::Put { source, .. },
+            ..
+        } => source.len(),
         Change::Append { message, .. }
         | Change::AppendIfPlain { message }
         | Change::File { message, .. }
@@ -37,9 +41,18 @@ pub fn change_bytes(change: &Change) -> usize {
 }
 
 pub fn reply_bytes(reply: &Reply) -> usize {
-    match &reply.answer {
+    answer_bytes(&reply.answer)
+}
+
+fn answer_bytes(answer: &Answer) -> usize {
+    match answer {
+        Answer::RestrainedRecipient(recipient) => answer_bytes(recipient),
         Answer::Content(content) => content.bytes.len(),
         Answer::Script(Ok(source))
+        | Answer::RunningScript {
+            source: Some(source),
+            ..
+        }
         | Answer::NamedRecipient {
             script: Some(source),
             ..

@@ -171,7 +171,7 @@ layouts! {
             root: from.take::<Option<_>>()?.map(PageId),
             password_changes: from.take()?,
             suspensions: 0, kicks: 0, outbox_stops: 0, is_suspended_by_domain: false,
-            scripts_off: 0, withdrawals: 0,
+            scripts_off: 0, withdrawals: 0, scripts_allowed_in: Epoch(0),
             timeline: Epoch(from.take()?),
             access: from.last(|from| match from.take()? {
                 ACCESS_MARK => from.access(),
@@ -234,7 +234,7 @@ layouts! {
         last_stored: StoredId(from.take()?),
         has_long_change: from.take()?,
         last_login_day: 0, folder_skips: 0, timeline: Epoch(0), numbering: None,
-        folder_limit: None, reserved_folder: None,
+        folder_limit: None, reserved_folder: None, script_edits: 0,
     };
     Named = |from| Self::new(FolderId(from.take()?), Uses(from.take()?), 0);
     FolderState = |from| Self {

@@ -33,7 +33,8 @@ impl Lone {
     }
 
     fn appended_validity(&mut self) -> UidValidity {
-        match self.must(ANN, append(message(10))) {
+        let call = self.pinned_call(ANN, append(message(10)));
+        match self.call(&call).unwrap().answer {
             Answer::Appended { uid_validity, .. } => uid_validity,
             other => panic!("{other:?}"),
         }
@@ -194,7 +195,7 @@ fn mail_that_comes_beside_a_long_change_from_before_the_forcing_has_the_raised_v
     let call = lone.new_call(ANN, expunge);
     assert_eq!(lone.attempt(&call).unwrap(), None);
     let floor = lone.force_and_open(MARK);
-    let call = lone.new_call(ANN, Operation::Change(append(message(10))));
+    let call = lone.pinned_call(ANN, append(message(10)));
     match lone.attempt(&call).unwrap().map(|it| it.answer) {
         Some(Answer::Appended { uid_validity, .. }) => assert_eq!(uid_validity.0, floor + 1),
         other => panic!("{other:?}"),

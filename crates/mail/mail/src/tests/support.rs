@@ -166,6 +166,16 @@ impl Lone {
         Call { id, request }
     }
 
+    /// It names the account that is there, and so does not wait for the accounts to be confirmed.
+    pub fn pinned_call(&mut self, who: &str, change: Change) -> Call {
+        let Ok(Answer::Account(_, incarnation)) = self.ask(who, Query::Account) else {
+            panic!("{who} has no account");
+        };
+        let mut call = self.new_call(who, Operation::Change(change));
+        call.request.incarnation = Some(incarnation);
+        call
+    }
+
     pub fn ask(&mut self, who: &str, query: Query) -> Result<Answer, Refusal> {
         let call = self.new_call(who, Operation::Query(query));
         self.call(&call).map(|reply| reply.answer)

@@ -26,8 +26,12 @@ const INLINE_SOURCE_BYTES: usize = 4 << 10;
 #[derive(Clone, Debug)]
 pub(crate) struct Held {
     pub needs: Needs,
+    /// See [`candor_mail::WishOrigin::outbox_stops`]. Absent in the cache.
+    pub outbox_stops: Option<u32>,
     /// Empty in the cache, since it differs between accounts.
     pub included: Vec<(ScriptName, Result<Held, Error>)>,
+    /// It is from before a forcing or a restore, and its owner may have replaced it since. False in the cache.
+    pub is_restrained: bool,
     form: Form,
     claim: Option<Arc<OwnedSemaphorePermit>>,
     /// Absent if neither it nor what it includes names folders otherwise than they are stored.
@@ -67,9 +71,11 @@ impl Held {
     pub fn uncounted(script: Arc<Script>) -> Self {
         Self {
             needs: script.needs,
+            outbox_stops: None,
             form: Form::Compiled(script),
             claim: None,
             included: Vec::new(),
+            is_restrained: false,
             namespace: None,
         }
     }
@@ -232,9 +238,11 @@ impl Compiled {
         let claim = Some(claim.into());
         let held = Held {
             needs,
+            outbox_stops: None,
             form,
             claim,
             included: Vec::new(),
+            is_restrained: false,
             namespace: None,
         };
         if held.is_compiled() {

@@ -1,29 +1,44 @@
 //! Gathers the scripts that run for an account, with all that they may include.
 
 use bytes::Bytes;
-use candor_mail::{Address, Answer, Operation, Query, Refusal};
+use candor_mail::{
+    Address, Answer, INCIDENTS_LEVEL, OPERATORS_WORD_LEVEL, Operation, Query, Refusal,
+};
 use candor_sieve::{Error, ScriptName};
 
 use super::{Held, Settings};
 use crate::MailService;
 
 impl Settings {
-    /// Those that run for an account, in their order.
+    /// Those that run for an account, in their order. Its `own` comes with whether that is restrained.
     pub(crate) async fn scripts(
         &self,
         service: &impl MailService,
         account: &Address,
-        own: Option<Bytes>,
+        mut own: Option<(Bytes, bool)>,
     ) -> Result<Vec<Held>, Refusal> {
         let mut scripts = Vec::from_iter(self.site_script.clone().map(Held::uncounted));
-        if let Some(source) = own {
+        let mut outbox_stops = None;
+        let may_run_own = own.is_some() || scripts.iter().any(|it| !it.includes().is_empty());
+        if may_run_own && service.level() >= INCIDENTS_LEVEL {
+            let (source, stops) = Box::pin(running_script(service, account)).await?;
+            own = source.zip(own.map(|(_, is_restrained)| is_restrained));
+            outbox_stops = Some(stops);
+        }
+        if let Some((source, is_restrained)) = own {
             match Box::pin(self.compile(account, source)).await? {
-                Ok(held) => scripts.push(held),
+                Ok(mut held) => {
+                    held.is_restrained = is_restrained;
+                    scripts.push(held);
+                }
                 Err(error) => tracing::warn!(%account, %error, "a script no longer compiles"),
             }
         }
         for script in scripts.iter_mut().filter(|it| !it.includes().is_empty()) {
             Box::pin(self.add_included(service, account, script)).await?;
+        }
+        for script in scripts.iter_mut().filter(|it| it.runs_personal_script()) {
+            script.outbox_stops = outbox_stops;
         }
         Ok(scripts)
     }
@@ -45,17 +60,18 @@ impl Settings {
         script: &mut Held,
     ) -> Result<(), Refusal> {
         let ask = |query| service.ask(account, Operation::Query(query));
-        let Answer::Scripts(mut own) = ask(Query::Scripts).await? else {
+        let Answer::Scripts(own) = ask(Query::Scripts).await? else {
             return Err(Refusal::Unavailable);
         };
-        // A suspended account's scripts do not run, even where the site's includes one.
+        let mut is_suspended = false;
         if script.is_of_site() && !own.names.is_empty() {
-            let Answer::Access(_, access, incarnation) = ask(Query::Access).await? else {
+            let Answer::Access(_, access, _) = ask(Query::Access).await? else {
                 return Err(Refusal::Unavailable);
             };
-            match access.is_suspended {
-                true => own.names.clear(),
-                false => (service.require_no_undone_lockout(account, Some(incarnation))).await?,
+            if access.is_suspended {
+                is_suspended = true;
+            } else if service.level() >= OPERATORS_WORD_LEVEL {
+                script.is_restrained = ask(Query::Restraint).await? != Answer::Restraint(false);
             }
         }
         let mut wanted = script.includes().to_vec();
@@ -66,6 +82,10 @@ impl Settings {
                     (self.global_scripts.get(name)).map(|it| Ok(Held::uncounted(it.clone())))
                 }
                 ScriptName::Personal(name) if !own.names.contains(name) => None,
+                // It counts as empty, since the site's script might fail without it.
+                ScriptName::Personal(_) if is_suspended => {
+                    Some(self.compile(account, Bytes::new()).await?)
+                }
                 ScriptName::Personal(name) => {
                     match ask(Query::Script { name: name.clone() }).await? {
                         Answer::Script(Ok(source)) => Some(self.compile(account, source).await?),
@@ -79,6 +99,24 @@ impl Settings {
             }
             script.included.extend(found.map(|it| (name, it)));
         }
+        script.is_restrained &= script.runs_personal_script();
         Ok(())
+    }
+}
+
+/// With the account's count of stops, as it is at the same moment.
+pub(super) async fn running_script(
+    service: &impl MailService,
+    account: &Address,
+) -> Result<(Option<Bytes>, u32), Refusal> {
+    match service
+        .ask(account, Operation::Query(Query::RunningScript))
+        .await?
+    {
+        Answer::RunningScript {
+            source,
+            outbox_stops,
+        } => Ok((source, outbox_stops)),
+        _ => Err(Refusal::Unavailable),
     }
 }

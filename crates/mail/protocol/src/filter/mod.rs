@@ -3,6 +3,7 @@
 //! | what happens | the message |
 //! |---|---|
 //! | a script fails, loops or is too costly | is kept in INBOX |
+//! | a script from before a forcing or a restore drops, rejects, redirects or answers it | is kept, and nothing is sent |
 //! | a folder is missing, or the copies don't fit | is kept in INBOX, by the active |
 //! | a script redirects or answers it | is saved first, and the account's `outbox` then sends that |
 //! | the database can't be reached; the outbox is full; the node has no memory or time for the script | gets "try again" |
@@ -16,6 +17,7 @@ mod outbox;
 mod own_addresses;
 mod pinned;
 mod relay;
+mod restraint;
 mod sending;
 mod transcript;
 mod turns;
@@ -131,9 +133,20 @@ impl Filtering {
             incarnation: self.incarnation,
         };
         let filtered = async {
-            Arc::new(self)
-                .decide(service, settings, content.as_ref().map_err(Refusal::clone)?)
-                .await
+            let stops = self.scripts.iter().find_map(|it| it.outbox_stops);
+            let content = content.as_ref().map_err(Refusal::clone)?;
+            let mut verdict = Arc::new(self).decide(service, settings, content).await?;
+            verdict.wish.origin.outbox_stops = stops;
+            // No transaction checks a message that is discarded or rejected.
+            if let Some(stops) = stops.filter(|_| !verdict.wish.needs_message())
+                && including::running_script(service, &service.account)
+                    .await?
+                    .1
+                    != stops
+            {
+                return Err(Refusal::Unavailable);
+            }
+            Ok(verdict)
         };
         Box::pin(filtered).await
     }
@@ -205,6 +218,11 @@ impl Filtering {
                 remarks.has_failed = true;
                 continue;
             };
+            if script.is_restrained && restraint::apply(&mut outcome, &flags, script.is_of_site()) {
+                let account = &self.account;
+                tracing::info!(%account, "a script from before a forcing or restore may not drop or send mail; the message is kept");
+                remarks.has_failed = true;
+            }
             if outcome.has_loop {
                 let account = &self.account;
                 tracing::info!(%account, "a redirect would loop, and is left out; the message is kept");
@@ -216,9 +234,9 @@ impl Filtering {
             }
             if let Some(relay) = &settings.relay {
                 (self.add_sendings(service, relay, content, &outcome, &mut wish)).await;
-                // The site's script runs first, so all that is wished so far is its own.
-                if !script.runs_personal_script() {
-                    wish.site_sendings = wish.envelopes().map(|it| it.id).collect();
+                // The site's script runs first, so all that is wished so far is of this run.
+                if script.is_of_site() {
+                    wish.origin.site_sendings = sending::of_site(&wish, &outcome);
                 }
                 remarks.redirected_to.append(&mut outcome.redirects);
             }

@@ -18,7 +18,7 @@ impl Reply {
     pub const TOO_MANY_ERRORS: Self = Self("421 4.7.0 Too many errors; closing");
     pub const TRY_AGAIN: Self = Self("451 4.3.0 The mailbox is not available just now; try again");
     pub const IN_DOUBT: Self =
-        Self("451 4.3.0 No such user, but accounts may have been lost; see `candor status`");
+        Self("451 4.3.0 An operator has yet to confirm the accounts; see `candor status`");
     pub const BUSY: Self = Self("451 4.3.2 The server is too busy; try again");
     /// Not the 530 of RFC 3207, with which a sender that is set up wrongly would bounce all mail.
     pub const NEED_TLS: Self = Self("451 4.7.0 Mail is taken only over TLS; send STARTTLS first");

@@ -112,9 +112,14 @@ pub(super) fn describe_set_aside(id: DatabaseId, node: NodeId, path: &str) -> St
              mail that the database gave up. No command reads it. Move it to a safe place."
         );
     }
+    let advice = match path.trim_end_matches('/').ends_with("-forced") {
+        // It is no whole copy.
+        true => "Nothing can be put back from it, but repair may need it. Run `candor verify`",
+        false => "See `candor incidents` and `candor database put-back`",
+    };
     format!(
         "ALARM: database {id}, on node {node}: {path} may hold mail that the database gave up. \
-         See `candor incidents` and `candor database put-back`, then move it elsewhere."
+         {advice}, then move it elsewhere."
     )
 }
 

@@ -38,6 +38,7 @@ use crate::wire::{Question, Response};
 use remote::RemoteDisk;
 use staging::{Order, Outcome, Staging};
 
+const TIMELINES_TIMEOUT: Duration = Duration::from_secs(15);
 const THREADS: usize = 4;
 /// For each node. One takes up to 200 MiB of memory.
 const DATABASES_AT_ONCE: usize = 3;
@@ -76,8 +77,6 @@ pub struct RestoreSource {
     pub bounds: RestoreBounds,
     pub accepts_loss: bool,
     pub settle_work_under_way: Settle,
-    /// Otherwise it may lack any new password or suspension, so logins wait for the operator.
-    pub has_every_order: bool,
     pub find_undone: FindUndone,
     pub left_empty: BTreeSet<DatabaseId>,
     /// It is deleted once the node has all its copies.
@@ -262,8 +261,16 @@ impl Restoring {
         let source = &self.source;
         let history = self.history.get_or_try_init(async || {
             let (bucket, key) = (Bucket::open_with_backoff(&source.url)?, source.key.clone());
-            let chosen = History::choose(bucket, key, Some(&source.history), source.at).await;
-            chosen.inspect(|it| it.set_bounds(source.bounds.clone()))
+            let history = History::choose(bucket, key, Some(&source.history), source.at).await?;
+            history.set_bounds(source.bounds.clone());
+            // The source may have been forced on since the plan. But no database waits for another's part of the archive.
+            let pinning = tokio::time::timeout(TIMELINES_TIMEOUT, history.pin_timeline_floor());
+            if !matches!(pinning.await, Ok(Ok(()))) {
+                tracing::warn!(
+                    "some timelines cannot be listed, so the restore goes by those in its plan"
+                );
+            }
+            Ok::<_, ArchiveError>(history)
         });
         let history = self.runtime.block_on(history)?;
         history.reserve_timelines_for(restores.node.layout().cluster_id, LIFT_STEP_SECONDS);
@@ -278,7 +285,7 @@ impl Restoring {
         let (mut report, mut undone) = if source.left_empty.contains(&id) {
             self.runtime.block_on(history.leave_empty(config, &disks))?;
             let why = "it is empty, since the archive has nothing of it for that time";
-            (vec![why.to_owned()], Safeguards::unknown_holds())
+            (vec![why.to_owned()], Safeguards::default())
         } else {
             let restored = self.runtime.block_on(restore)?;
             let settled = self
@@ -310,9 +317,6 @@ impl Restoring {
             let (limits, lost) = (self.runtime).block_on(crate::archived_domain_limits(history))?;
             undone.domain_limits = limits;
             report.extend(lost);
-        }
-        if !source.has_every_order {
-            undone.dropped = Safeguards::unknown().dropped;
         }
         let validities =
             ValidityMarks::after_restore(&self.runtime.block_on(history.validity_notes())?);
