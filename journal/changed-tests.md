@@ -790,6 +790,7 @@ Nobody else has checked these. [The rule](only-failures-lead-to-two-disks.md) no
 | `positions_saved_at_level_5_still_count_*` | It empties the stand-ins, which would now supply the mail |
 | `log_that_was_dropped_since_no_node_had_room_makes_the_database_wait` | Replaced by `full_stand_ins_keep_all_mail_that_was_confirmed`, which demands the mail |
 | `full_stand_ins_make_mail_wait_and_drop_none` | Mail is put off already when the third disk is full, and the stand-ins get room before mail must flow again |
+| `a_lagging_copy_remembers_what_it_was_told_is_committed` | It ran only at level 5, and now at both. It empties that node's files as a stand-in |
 | The simulator's stand-ins | They have 1 GiB in place of 2 MiB, unless a scenario gives them less. An active's own files keep 2 MiB |
 | `test_mail_goes_on_without_etcd_when_both_stand_ins_are_full` | Only the two stand-ins have little room. The third spare node had dropped log to take the rest, which it no longer does |
 | `test_without_etcd_the_third_node_has_the_mail_that_its_copy_lacks` | It no longer waits until the node is named. Stricter |

@@ -111,6 +111,40 @@ fn any_one_disk_may_die_while_one_kind_of_file_is_destroyed_on_the_others() {
 }
 
 #[test]
+fn each_node_may_lose_either_its_log_or_its_twin_in_a_power_cut() {
+    let script = |cluster: &mut Cluster, [active, _]: [NodeId; 2], loses_twin: u32| {
+        stop_clients(cluster);
+        // A passive hears with the next records that the other has caught up.
+        deliver_long(cluster, COLD + 1..COLD + 2);
+        cluster.run_for(SECOND / 5);
+        cluster.save(&NODES);
+        deliver_long(cluster, COLD..COLD + 1);
+        NODES.into_iter().for_each(|it| cluster.cut_power(it));
+        for node in NODES {
+            let twin = cluster.file(FileKind::Twin);
+            match loses_twin >> ((node.0 + 3 - active.0) % 3) & 1 {
+                0 => cluster.destroy_log(node),
+                _ => cluster.disk(node).inner().truncate(twin, 0),
+            }
+            cluster.start(node);
+        }
+        cluster.await_health();
+        cluster.read_inbox(active, COLD).unwrap();
+        lap_the_ring(cluster);
+    };
+    // One bit for each node, from the active on.
+    for loses_twin in 1..7 {
+        run(0, |cluster, nodes| script(cluster, nodes, loses_twin));
+    }
+    Sabotage::set(Some(Sabotage::OnlyCopiesHaveCommits));
+    let is_lost =
+        |seed| std::panic::catch_unwind(|| run(seed, |it, nodes| script(it, nodes, 1))).is_err();
+    let is_noticed = (0..8).any(is_lost);
+    Sabotage::set(None);
+    assert!(is_noticed);
+}
+
+#[test]
 fn the_loss_of_every_twin_in_a_power_cut_costs_no_mail() {
     scenario(|cluster, [active, _]| {
         cluster.deliver_to(active, COLD, 60_000).unwrap();

@@ -104,6 +104,21 @@ fn a_third_node_that_returns_while_the_coordinator_is_down_saves_the_mail() {
 }
 
 #[test]
+fn the_state_is_shown_until_a_start_would_wait_for_that_node() {
+    scenario(|cluster, [active, _, third]| {
+        stop_clients(cluster);
+        drop_acker(cluster, third);
+        cluster.stop_coordinator();
+        cluster.start(third);
+        cluster.run_for(SECOND);
+        assert_delivers_within(cluster, active, SECOND);
+        assert!(cluster.two_disks().is_some());
+        cluster.reconnect_coordinator();
+        assert!(cluster.run_until(SECOND, |it| it.two_disks().is_none()));
+    });
+}
+
+#[test]
 fn a_drained_node_stands_in_if_no_other_can() {
     for is_named_in_time in [false, true] {
         moving(|cluster, [active, acker, third]| {

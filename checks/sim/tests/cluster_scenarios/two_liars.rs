@@ -80,28 +80,29 @@ fn a_dropped_acker_is_waited_for_if_it_alone_has_the_mail() {
 }
 
 #[test]
-fn at_level_5_a_lagging_copy_remembers_what_it_was_told_is_committed() {
-    needs_in(
-        Cluster::calm_at_level_5,
-        Sabotage::ForgetToldCommit,
-        |cluster, [active, acker, slow]| {
-            stop_clients(cluster);
-            cluster.stop_noting_commits();
-            cluster.hang_disk(slow);
-            // It takes no more log than this into its store.
-            deliver_long(cluster, COLD + 1..COLD + 5);
-            await_acker(cluster, acker);
-            cluster.back_up_disk(active);
-            cluster.back_up_disk(acker);
-            deliver_long(cluster, COLD..COLD + 1);
-            cluster.run_for(3 * SECOND);
-            cluster.kill(active);
-            cluster.kill(acker);
-            cluster.free_disk(slow);
-            assert_waits_for_lost_log(cluster, [active, acker]);
-            bring_back(cluster, [active, acker]);
-        },
-    );
+fn a_lagging_copy_remembers_what_it_was_told_is_committed() {
+    let script = |cluster: &mut Cluster, [active, acker, slow]: [NodeId; 3]| {
+        stop_clients(cluster);
+        cluster.stop_noting_commits();
+        cluster.hang_disk(slow);
+        // It takes no more log than this into its store.
+        deliver_long(cluster, COLD + 1..COLD + 5);
+        await_acker(cluster, acker);
+        cluster.back_up_disk(active);
+        cluster.back_up_disk(acker);
+        deliver_long(cluster, COLD..COLD + 1);
+        cluster.run_for(3 * SECOND);
+        cluster.kill(active);
+        cluster.kill(acker);
+        // Otherwise its node would now save the mail itself.
+        cluster.empty_stand_in(slow);
+        cluster.free_disk(slow);
+        assert_waits_for_lost_log(cluster, [active, acker]);
+        bring_back(cluster, [active, acker]);
+    };
+    for start in [Cluster::calm_at_level_5, Cluster::calm] {
+        needs_in(start, Sabotage::ForgetToldCommit, script);
+    }
 }
 
 #[test]

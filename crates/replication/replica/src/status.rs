@@ -71,7 +71,7 @@ pub struct PassiveStatus {
     pub is_acker: bool,
 }
 
-/// A database runs on two disks, since every further one has failed.
+/// A database runs on two disks, since every further one has failed, or is unknown to the coordinator.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TwoDisks {
     /// The nodes that could stand in, but refuse the log. While there are any, new mail is put off.

@@ -33,8 +33,8 @@ pub(super) fn add_problems(
     }
     if !flowing.is_empty() {
         let text = format!(
-            "New mail of {} is saved on only two disks, since every further one is down, hangs, is full \
-             or is suspected. If both forget it, it is lost. Bring back a third.",
+            "New mail of {} is saved on only two disks that count: every further one is down, hangs, \
+             is full or suspected, or has returned while etcd is down. If both forget it, it can be lost.",
             name_databases(&flowing)
         );
         problems.push(Problem::new(Attention, ProblemKind::TwoDisks, text).of(flowing));

@@ -259,10 +259,12 @@ impl Active {
         }
     }
 
-    /// For the operator. Without an acker the database waits, and runs on no disks at all.
+    /// For the operator. A third disk that no activation would wait for does not end the state.
+    /// Without an acker the database waits, and runs on no disks at all.
     pub fn two_disks(&self, cx: &Context) -> Option<TwoDisks> {
         let is_running = self.is_published() && self.waiting(cx).is_none();
-        (self.third.is_on_two_disks && is_running).then(|| TwoDisks {
+        let lacks_trace = self.third.excused > self.third.secured;
+        ((self.third.is_on_two_disks || lacks_trace) && is_running).then(|| TwoDisks {
             without_room: self.nodes_without_room(cx).collect(),
         })
     }
