@@ -753,6 +753,7 @@ Nobody else has checked these. [The search](searching-for-chance-failures.md) ha
 | `test_none_is_begun_in_a_folder_that_one_node_has_to_itself` makes node 2 the active | Under node 3 the misconfigured node is the uploader, and the flush rightly fails. No assertion changed |
 | `test_a_running_copy_lets_go_of_a_disk_that_is_taken_away_or_replaced` demands that the summary shows the copy as down at once | Stricter. Only the entry of its node still has 10 s |
 | `test_cold_and_held_mail_outlasts_expiry_a_growth_and_restores_and_stays_out_of_sight` cools all seven messages before one is expunged under the hold | It counted six afterwards, but a background walk can cool the seventh first. The count is still exact |
+| `test_half_closed_sieve` pauses a fourth node, which has no copy | The other edit waited for a paused copy until its links had ended, and the late edit was then rightly in doubt. No assertion changed |
 | A test that moves clocks fails unless a process has read one of them while it was wrong | Stricter |
 
 ## Scripts and ManageSieve

@@ -6,17 +6,18 @@ import time
 from harness.case import ClusterCase
 from harness.cluster import address
 from harness.sieve import ManageSieve, plain
+from test_moves import Moves
 
 USER = address(0)
 LOGIN = f'AUTHENTICATE "PLAIN" "{plain(USER)}"'
 
 
-class HalfClosed(ClusterCase):
+class HalfClosed(Moves, ClusterCase):
     def setUp(self):
         super().setUp()
-        self.start(databases=1, users=1).wait_healthy()
-        active = self.cluster.node(self.cluster.databases()[0]["active"])
-        self.node, self.owner = self.cluster.others(active)[0], ManageSieve(active, USER)
+        self.start(nodes=4, databases=1, users=1).wait_healthy()
+        # An edit would wait for a paused copy until its links have ended. What that node then sends is in doubt.
+        [self.node], self.owner = self.strangers(), ManageSieve(self.active(), USER)
 
     def send_last(self, session, *commands):
         """The node is paused, so that the end of the input is there with the commands."""
