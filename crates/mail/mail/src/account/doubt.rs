@@ -9,6 +9,7 @@
 //!
 //! That word lies among the receipts. If they are lost, the doubt only returns.
 
+use candor_store::sabotage::Sabotage;
 use candor_store::{Epoch, ReadPages, Store, WritePages};
 
 use crate::account::{accounts, graveyard, restraint, timeline};
@@ -39,9 +40,9 @@ fn last_opened(pages: &mut dyn ReadPages) -> Result<Epoch> {
     })
 }
 
-/// A database that has never gone back reads nothing.
+/// A database that has never gone back reads nothing. A benchmark's thin copy only seems to have.
 fn is_closed(pages: &mut dyn ReadPages, timeline: Epoch) -> Result<bool> {
-    Ok(timeline != Epoch(0) && last_opened(pages)? != timeline)
+    Ok(timeline != Epoch(0) && !Sabotage::ThinCopies.is_on() && last_opened(pages)? != timeline)
 }
 
 pub(crate) fn require_open(pages: &mut dyn ReadPages, timeline: Epoch) -> Result<()> {
