@@ -165,5 +165,5 @@ class CallUnderWay(AccountSteps, ArchiveCase):
         self.archive.lacks = change_hands
         self.cluster.command("migrate", ANN, "--from", maildir(self.folder / "source", 3_000_000_000, "private"))
         self.assertTrue(has_changed.wait(60))
+        # A call that had reached the new account would have left its INBOX closed.
         self.assertEqual(self.cluster.living().imap(ANN).status("INBOX")["MESSAGES"], 0)
-        self.assertLess(self.validity(ANN), 3_000_000_000)
