@@ -11,7 +11,7 @@ from harness.metered_bucket import MeteredBucket
 from harness.restoring_fleet import RestoringFleet
 from harness.system import in_parallel, wait_until
 from test_put_back import SetAsideCase
-from test_upgrades import OLDER, Steps
+from test_upgrades import OLDER, Steps, by_older_build
 
 ANN, BOB, NAME = address(0), address(1), "newcomer@example.test"
 HIGH = 3_000_000_000
@@ -42,6 +42,13 @@ class ChangingHands(AccountSteps, SetAsideCase):
         self.lose_and_force(lambda: self.order("user rename", ANN, NAME))
         self.order("database confirm-accounts", 0)
         self.assertCountEqual(self.order("user list").split(), [NAME, BOB])
+
+    def test_the_last_releases_command_confirms_too(self) -> None:
+        self.start(databases=1, users=1)
+        self.lose_and_force(lambda: self.send(ANN, "given up"))
+        with by_older_build():
+            self.order("database confirm-accounts", "--all")
+        self.send(ANN, "later")
 
     def test_mail_waits_if_nothing_is_left_of_the_rename_that_took_its_name(self) -> None:
         self.start(databases=1, users=3)

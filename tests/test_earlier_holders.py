@@ -128,6 +128,14 @@ class Forced(Holders, ClusterCase):
         self.add_account(name)
         self.assertEqual(self.commands(), [""])
 
+    def test_confirming_names_what_it_leaves_missing(self):
+        name, alias = self.first[:2]
+        for it in (name, alias):
+            self.order("user delete", it)
+        self.undo([0], lambda: (self.add_account(name), self.order("alias add", alias, name)))
+        said = self.order("database confirm-accounts", 0)
+        self.assertEqual([f"{it} is still missing" in said for it in (name, alias)], [True, True], said)
+
     def test_a_message_whose_recipient_was_taken_before_the_forcing_waits_too(self):
         """The node that takes it runs on."""
         name, (front, *others) = self.first[0], self.cluster.nodes

@@ -1,9 +1,11 @@
 //! `candor database undone`, `confirm-accounts` and `allow-scripts`.
 
+use std::collections::BTreeSet;
+
 use anyhow::ensure;
 pub use candor_admin_api::doubt::ADVICE;
 use candor_admin_api::doubt::confirming::{Confirmation, PartlyConfirmed};
-use candor_admin_api::doubt::{AccountsInDoubt, UndoneOrder};
+use candor_admin_api::doubt::{AccountsInDoubt, Step};
 use candor_admin_api::status::ClusterStatus;
 use candor_mail::Address;
 use candor_process::say;
@@ -19,8 +21,14 @@ const SCRIPTS_ARE_RESTRAINED: &str = "From format level 7 on, Sieve scripts from
     file mail, but drop and send none, since their owners may have replaced them. That lasts until the owner \
     saves the script again, or you run `candor user script allow ADDRESS` or `candor database allow-scripts --all`.";
 
+/// A fleet's restore to a time long ago can have undone very many orders, and the node looks at each.
+async fn read_whole_list(client: &Client) -> anyhow::Result<AccountsInDoubt> {
+    let answer = client.read_at_length(&["accounts-in-doubt"], &()).await?;
+    Ok(answer.json().await?)
+}
+
 pub async fn list(client: &Client, json: bool) -> anyhow::Result<()> {
-    let doubt: AccountsInDoubt = client.read(&["accounts-in-doubt"], &()).await?;
+    let doubt = read_whole_list(client).await?;
     if json {
         say(serde_json::to_string_pretty(&doubt)?);
     } else if !doubt.databases.is_empty() {
@@ -115,7 +123,11 @@ pub async fn confirm(
     let confirmation = Confirmation {
         keep: keep.iter().cloned().collect(),
     };
-    let mut doubt: AccountsInDoubt = match client.read(&["accounts-in-doubt"], &()).await {
+    let listed = match databases.is_empty() {
+        true => read_whole_list(client).await,
+        false => client.read(&["accounts-in-doubt"], &()).await,
+    };
+    let mut doubt = match listed {
         // That list needs every database, and confirming one does not.
         Err(error) if !databases.is_empty() => {
             say(format_args!(
@@ -131,6 +143,10 @@ pub async fn confirm(
     }
     // Their confirmation tells for itself whether they can be read.
     doubt.unknown.retain(|it| !databases.contains(&it.0));
+    let is_adding = |step: &Step| step.command.starts_with(&["user", "add"].map(String::from));
+    let adding = doubt.steps.iter().filter(|it| is_adding(it));
+    let missing_accounts = BTreeSet::from_iter(adding.map(|it| &it.address));
+    let made_accounts = BTreeSet::from_iter(doubt.undone.iter().map(|it| &it.account));
     let confirm = async |id: u32| {
         let path = ["databases", &id.to_string(), "confirm-accounts"];
         (id, client.change(Method::POST, &path, &confirmation).await)
@@ -155,13 +171,17 @@ pub async fn confirm(
             }
         }
         for step in doubt.steps.iter().filter(|it| it.database.0 == id) {
-            let (address, is_made) = (&step.address, |it: &UndoneOrder| it.account == step.address);
-            if step.command.starts_with(&["user", "add"].map(String::from))
-                && !is_kept(address)
-                && !doubt.undone.iter().any(is_made)
-            {
+            let address = &step.address;
+            let is_missing = match &step.command[..] {
+                // Confirming adds an alias only if its account is there.
+                [alias, add, _, account] if [alias, add] == ["alias", "add"] => {
+                    missing_accounts.contains(account)
+                }
+                _ => is_adding(step) && !made_accounts.contains(address),
+            };
+            if is_missing && !is_kept(address) {
                 say(format_args!(
-                    "{address} is still missing, so its mail bounces until you add it"
+                    "{address} is still missing, and gets no mail until you add it"
                 ));
             }
         }

@@ -44,7 +44,8 @@ pub(crate) async fn confirm(
     body: Bytes,
 ) -> Result<Response, ApiError> {
     let (host, database) = (admin.host(), admin.database(id)?);
-    let Confirmation { keep } = parse_body(&body)?;
+    // The command of release 0.5.0 sends `null`.
+    let Confirmation { keep } = parse_body::<Option<_>>(&body)?.unwrap_or_default();
     if !host.calls().are_accounts_in_doubt(database).await? {
         return Ok(StatusCode::NO_CONTENT.into_response());
     }
