@@ -773,7 +773,8 @@ Nobody else has checked these. [The decision](waiting-for-the-operator.md) has t
 | `test_validity_marks` and `test_crossed_forcings` read a UIDVALIDITY before the confirmation from an export | No login works then |
 | Four tests of an undone hold, and `test_deleting_in_doubt`, delete mail after the confirmation | Nobody can delete any before it |
 | `start_with_bystanders` is gone, and its tests have three nodes in place of ten | The seven others only made the list count as complete |
-| `test_an_order_that_can_be_saved_nowhere_is_not_applied` asserts the opposite, under a new name | That refusal was a bug |
+| `test_an_order_that_can_be_saved_nowhere_is_not_applied` asserts the opposite, under a new name, and leaves three of six nodes in place of two of four | That refusal was a bug. Two disks without etcd take no change at all |
+| `test_a_restore_names_the_account_whose_long_change_it_finishes` tries up to six times within the expunge | It took the middle to lie between two commits, and failed once in a full run, whose restore ended before the first. One time must still name the account and give all of the change |
 | Seven tests that pass an address on expect a refusal, and then repeat the change or give `--keep`. A restore now repeats renames | Confirming no longer leaves an address with an earlier holder unasked |
 | The simulation in `order_rules` is gone | It proved the list complete. `test_following_the_list` checks what follows from the list |
 | Three tests in `mail` pin their delivery to the account, or confirm first | A delivery that names no account waits |

@@ -55,7 +55,7 @@ class FromTheArchive(OwnerCase):
 
 
 class WholeCluster(OwnerCase):
-    def time_within_an_expunge(self):
+    def times_within_an_expunge(self):
         self.begin(faulty_disks=True)
         with contextlib.closing(self.cluster.living().imap(USER)) as session:
             fill(session)
@@ -64,19 +64,23 @@ class WholeCluster(OwnerCase):
                 node.fault("slow", delay_ms=300)
             began = time.time()
             session.ok("CLOSE")
-            during = datetime.datetime.fromtimestamp((began + time.time()) / 2, datetime.UTC)
+            took = time.time() - began
         for node in self.cluster.nodes:
             node.fault("clear")
         self.flush()
-        return during.isoformat()
+        # Its first commit may wait for the slow disks, so its middle need not lie between two commits.
+        times = (began + part * took for part in (0.5, 0.7, 0.3, 0.6, 0.8, 0.4))
+        return [datetime.datetime.fromtimestamp(it, datetime.UTC).isoformat() for it in times]
 
     def count_in(self, cluster):
         with contextlib.closing(cluster.living().imap(USER)) as session:
             return session.status("Big")["MESSAGES"]
 
     def test_a_restore_names_the_account_whose_long_change_it_finishes(self):
-        during = self.time_within_an_expunge()
-        said = self.try_restore("named", "--archive-key", self.key, "--at", during).stdout
+        for number, during in enumerate(self.times_within_an_expunge()):
+            said = self.try_restore(f"named-{number}", "--archive-key", self.key, "--at", during).stdout
+            if "long change" in said:
+                break
         self.assertIn(f"{USER} gets all of a long change", said)
         self.assertEqual(self.count_in(self.restore("after", "--at", during)), 0)
 

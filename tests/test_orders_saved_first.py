@@ -52,16 +52,15 @@ class WhileEtcdHangs(HangingEtcd):
         self.assertEqual(absent.admin("GET", "/v1/accounts-in-doubt")["closed_to_logins"], [0])
 
     def test_an_intruder_is_locked_out_though_the_order_can_be_saved_nowhere(self) -> None:
-        self.start(nodes=4, databases=1, users=2).wait_healthy()
-        needed = self.copies()[:2]
+        self.start(nodes=6, databases=1, users=2).wait_healthy()
+        needed = self.copies()
         self.hang_etcd()
         for node in self.cluster.nodes:
             if node not in needed:
                 node.kill()
-        self.assertNotIn("nothing was changed", self.refusal("user suspend", LOCKED_OUT))
-        self.etcd.resume()
-        wait_until(lambda: self.login_result(BYSTANDER, node=needed[0]) == "OK", "a login")
-        self.assertEqual(self.login_result(LOCKED_OUT, node=needed[0]), "CONTACTADMIN")
+        self.assertIn("the order is in force", self.refusal("user suspend", LOCKED_OUT))
+        results = [self.login_result(it, node=needed[0]) for it in (LOCKED_OUT, BYSTANDER)]
+        self.assertEqual(results, ["CONTACTADMIN", "OK"])
 
 
 class OldDisk(HangingEtcd):

@@ -224,6 +224,7 @@ class PutBack(SetAsideCase):
         source, arrived, lost = self.folder / "source", mail.message("arrived"), []
         for part in ("cur", ".Moving/cur"):
             (source / part).mkdir(parents=True)
+        (source / "dovecot-uidlist").write_text("3 V6 N1\n")
 
         def work() -> None:
             (source / ".Moving/cur/1.old:2,").write_bytes(arrived)
