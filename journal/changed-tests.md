@@ -728,6 +728,8 @@ Nobody else has checked this.
 
 No client is served at level 5 any more, and the older build is now the real 0.5.0. See [format-level-7.md](format-level-7.md).
 
+A second reader read these, and ran nothing (model-labelled). They are as strict or stricter at the levels that are served. The second reader added the last two rows.
+
 | test | change |
 |---|---|
 | `test_two_liars_at_level_5`, three tests | Deleted with the state that they tested. `test_two_liars` and `test_stand_ins` have the same faults at the levels that are served. The simulator keeps its scenarios of level 5 |
@@ -735,10 +737,13 @@ No client is served at level 5 any more, and the older build is now the real 0.5
 | `test_delivery_upgrade` | It no longer expects `enotify` to be refused before the finish, since 0.5.0 has it |
 | `test_older_clusters` | The levels are one higher |
 | `test_features_under_faults.Roll`, `test_growth_under_faults`, `test_restores_under_load.Upgrade` | They are no longer skipped |
+| `test_fixtures` | The three fixtures of level 6 are now those of the real 0.5.0, and the hosted one is of level 7. The assertions are the same |
+| Two tests of `mail` name `LOWEST_WRITTEN_LEVEL`. `test_domain_tokens` and `test_stolen_accounts` expect the real release's answers | As strict |
 
 ## Races in tests, and the harness that rules them out
 
-Nobody else has checked these. [The search](searching-for-chance-failures.md) has the causes.
+A second reader read these, and ran nothing (model-labelled). They are as strict or stricter.
+Two are narrower: the test of withdrawals no longer has held mail that is still hot, and a `kill` can now come up to 20 s later than its test meant. [The search](searching-for-chance-failures.md) has the causes.
 
 | change | why |
 |---|---|
@@ -758,15 +763,24 @@ Nobody else has checked these. [The search](searching-for-chance-failures.md) ha
 
 ## Scripts and ManageSieve
 
-Nobody else has checked this.
+A second reader read these, and ran nothing (model-labelled). The move is stricter. The second change is **less strict, and no longer needed**:
+its cause was the paused copy, and the test now pauses a node without one. It should demand `TRYLATER` again.
 
 | change | why |
 |---|---|
 | `test_a_sieve_client_that_closes_its_sending_half_can_make_changes` has moved to `test_half_closed_sieve`, and is no longer expected to fail | The bug is fixed. It now pauses a node without the active, and also tries a whole session in one packet |
 | `test_it_overwrites_no_later_edit_even_one_that_changed_nothing` also takes "it is not known" for a refusal | It failed in 5 of 20 runs, when the pause outlasted the node's links and a sending went unanswered. It still checks that the later edit stands |
+
 ## When everything came to wait for the operator
 
-Nobody else has checked these. [The decision](waiting-for-the-operator.md) has the reasons.
+A second reader read these, and ran nothing (model-labelled). The ordered wait requires them, with these exceptions:
+
+- **Less strict without need:** `test_a_restore_names_the_account_whose_long_change_it_finishes`. It tries until one time passes, and checks nothing of the others. A restore that finishes the change without naming the account can now pass. Each time that names nobody should have all of the mail or lie after the change.
+- **Less strict without need:** `test_a_step_back_and_the_finish_between_a_forcing_and_its_confirmation` no longer reads the UIDVALIDITY while the older build runs. The export belongs inside its loop.
+- **Nearly empty now:** `test_an_order_of_which_etcd_never_heard_outlasts_a_forcing` and `test_an_order_that_got_503_and_was_not_repeated_outlasts_a_restore` never confirm, so they show only that all logins wait. They should check what the operator is told, or the login afterwards.
+- **Narrower:** `test_following_the_list` harms neither etcd nor a node while it gives orders. The deleted simulation did. Only scripted tests check that a list with gaps is called incomplete.
+
+The second reader added the last four rows. [The decision](waiting-for-the-operator.md) has the reasons.
 
 | change | why |
 |---|---|
@@ -780,9 +794,20 @@ Nobody else has checked these. [The decision](waiting-for-the-operator.md) has t
 | Seven tests that pass an address on expect a refusal, and then repeat the change or give `--keep`. A restore now repeats renames | Confirming no longer leaves an address with an earlier holder unasked |
 | The simulation in `order_rules` is gone | It proved the list complete. `test_following_the_list` checks what follows from the list |
 | Three tests in `mail` pin their delivery to the account, or confirm first | A delivery that names no account waits |
+| `Cluster.confirm_accounts` repeats its order for up to 60 s | Slightly less strict in six modules that gave it once. Others still do |
+| `what_was_found_counts_only_for_its_database_and_timeline` is gone | So are the holds that were told to each copy |
+| `test_fleet_restore` and `test_restored_lockouts.Fleet` no longer demand logins after a timely plan | The wait requires that |
+| Two tests are no longer expected to fail: the order that got 503, and `test_a_deleted_account_that_comes_back_needs_no_new_name` | The second is stricter. For the first, see above |
+
 ## Only failures lead to two disks
 
-Nobody else has checked these. [The rule](only-failures-lead-to-two-disks.md) now waits for a third disk that these tests had shown to be passed over.
+A second reader read these, and ran nothing (model-labelled). The rule requires them, or they are stricter, with these exceptions:
+
+- **Less strict without need:** among three nodes, `a_slow_hung_paused_or_dead_passive_*` allows a *killed* passive 2.1 s in place of 50 ms, though the rule lets it cost nothing. `mail_flows_without_the_coordinator_even_when_a_passive_dies` keeps the old limit, but only without etcd.
+- **Looser than the rule:** that test and `among_three_nodes_a_failed_passive_*` allow a paused or isolated passive 2.1 s, where 1 s is documented. One other scenario holds a pause to 1.05 s.
+- **A gentler workload without need:** with 1 GiB, no random run uses up a stand-in's share any more, just as that path became new. They could keep 2 MiB in some seeds, and give room when the faults end. Whole disks still fill.
+
+[The rule](only-failures-lead-to-two-disks.md) now waits for a third disk that these tests had shown to be passed over.
 
 | test | change |
 |---|---|
@@ -799,13 +824,36 @@ Nobody else has checked these. [The rule](only-failures-lead-to-two-disks.md) no
 | `test_without_etcd_the_third_node_has_the_mail_that_its_copy_lacks` | It no longer waits until the node is named. Stricter |
 | The model `three_disks` | Only a copy's own node drops log for room, so `EvictWithoutTrace` is tried there |
 
-## The stand-in's side
+## The stand-in's side, and others that were not listed
+
+The second reader found and judged these (model-labelled).
+
+| change | verdict |
+|---|---|
+| While the simulator waits for recovery, it mounts a stand-in's folder or vouches, if the wait names that folder | Less strict: a stand-in with a new disk needed no operator before. Naming its folder requires that. No loss is excused |
+| The simulator checks that two disks commit only while the status says so. The model no longer excuses dropped log, and tries a stand-in on a bare mount point | Stricter |
+| `cluster.rs` does not demand the new path `StandInSetAside` | As strict. A scenario demands it |
+| `candor-bench idle` allows one call a session, in place of none, once it has run for two minutes | **Less strict.** It follows promise 20, which [became weaker without need](promises-of-0.6.0-checked.md) |
+| A Maildir in `test_put_back_is_whole` has a `dovecot-uidlist` | No assertion changed |
 
 ## A former holder of cold mail
 
-Nobody else has checked this.
+A second reader read these, and ran nothing (model-labelled). The second is as strict. The first is stricter in kind, but **less strict without need** in number:
+all twelve databases may now wait, and one that waits skips the final checks. The bound of two should stay beside the new condition.
 
 | change | why |
 |---|---|
 | `two_disks_may_forget_failovers_and_moves_too` excuses a wait only if the forgotten epoch had committed no change | It let any two of its twelve databases wait, whatever they had lost. Stricter in kind. The bound of two has gone, since each wait must now be the one that the fault model lists |
 | `test_a_restored_cluster_needs_only_the_archive_and_fills_its_own_holders` gives the restored cluster a settling time of 1 s | The status now lets a former holder go only after a second check, which by default comes a day later. No assertion or limit changed |
+
+## New tests that may race
+
+The second reader suspects these from reading alone (model-labelled). None was seen to fail.
+
+| test | why |
+|---|---|
+| `test_its_lag_counts_from_what_the_last_one_uploaded_*` | A sleep of 6 s stands for news that may take 5 |
+| `test_a_message_whose_recipient_was_taken_before_the_forcing_waits_too` | It kills two nodes one by one, so the survivors may fail over in between |
+| `test_a_gone_site_that_still_reaches_etcd_does_not_keep_the_planner` | It takes the planner to be in the first site, and to stay there |
+| `test_console_trails` | It waits for the message's name, and then reads the later events once |
+| `test_forcing_orders`, `test_a_database_that_cannot_answer_holds_up_no_other_on_its_node` | Sleeps are meant to meet a keepalive and a retry. If they miss, the test passes and has checked nothing |
