@@ -4,8 +4,8 @@
 
 **Cause.** A release emptied every file whose records were of an earlier epoch, whether or not the active's log had them.
 
-**Fix.** A release carries the active's last epochs. Records beyond those are set aside if a timeline has begun since, if their own commit positions show that they were committed, or if an operator vouched for a silent stand-in (`stand_in::given_up`).
-Vouching begins no timeline, so the record notes the epoch that it ended. The status has an alarm for the entry.
+**Fix.** A release carries the active's last epochs. Records beyond those are set aside if a timeline has begun since, if their own commit positions show that they were committed, or if restarted disks ended their epoch without that node (`stand_in::given_up`).
+That happens on an operator's word, and among three nodes when the third is down, as the tester of the commit rule showed. Neither begins a timeline, so the record notes the last eight such epochs. The status has an alarm for the entry.
 
 To set aside every such tail would need none of that. But the files of a deposed active nearly always have one, so each failover would raise an alarm.
 

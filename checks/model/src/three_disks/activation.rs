@@ -197,8 +197,9 @@ impl ThreeDisks {
                 false => world.holding(node, fates[node]),
             };
             let mut stand_ins = Holdings::from_iter(asked.map(|it| (id(it), holding(it))));
-            // The first stand-in that is down has only its disk down, and answers from the bare mount point.
-            let mut named = claim.stand_ins.iter().flatten();
+            // While the third copy is out, a stand-in that is down answers from its bare mount point.
+            let named = claim.stand_ins.iter().flatten();
+            let mut named = named.filter(|_| !world.stored.is_third_an_acker);
             if let Some(&node) = named.find(|it| !stand_ins.contains_key(it)) {
                 let folder = Some(DataFolderId(1));
                 stand_ins.insert(

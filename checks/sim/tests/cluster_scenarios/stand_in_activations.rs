@@ -60,6 +60,44 @@ fn without_its_disk_it_is_waited_for() {
 }
 
 #[test]
+fn all_nodes_may_lose_power_and_one_stand_in_its_disk_but_not_both() {
+    moving(|cluster, _| {
+        stop_clients(cluster);
+        let named = cluster.assignment().stand_ins.clone().unwrap();
+        cluster.replace_folder(named[0]);
+        crash(cluster, &[], &[]);
+        assert_comes_back(cluster);
+        cluster.await_health();
+        stop_clients(cluster);
+        named.iter().for_each(|&it| cluster.replace_folder(it));
+        crash(cluster, &[], &[]);
+        assert_waits(cluster, WaitReason::StandInInOtherFolder);
+    });
+}
+
+/// No coordinator could name it, so nothing makes the other two wait for it.
+#[test]
+fn among_three_nodes_the_record_notes_an_epoch_that_was_ended_without_the_third() {
+    let cluster = &mut Cluster::calm(0);
+    let mut nodes = cluster.copies();
+    nodes.sort_by_key(|&it| Some(it) != cluster.active());
+    let [active, acker, third] = nodes;
+    stop_clients(cluster);
+    cluster.kill(third);
+    assert!(cluster.run_until(5 * SECOND, |it| it.assignment().ackers == [acker]));
+    cluster.run_for(SECOND);
+    cluster.stop_coordinator();
+    cluster.start(third);
+    cluster.run_for(3 * SECOND);
+    cluster.deliver(active).unwrap();
+    let (epoch, held) = (cluster.assignment().epoch, cluster.stand_in_bytes(third));
+    assert!(held > 0);
+    crash(cluster, &[], &[third]);
+    assert_comes_back(cluster);
+    assert_eq!(cluster.assignment().unheard_epochs, [epoch]);
+}
+
+#[test]
 fn a_new_disk_counts_once_the_record_names_it() {
     moving(|cluster, nodes @ [active, acker, _]| {
         let stand_in = cluster.assignment().stand_ins.as_ref().unwrap()[0];

@@ -44,9 +44,9 @@ pub struct Assignment {
     /// The data folders whose files count for those nodes (I11), from format level 7 on. An entry may outlast its node's turn.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub stand_in_folders: BTreeMap<NodeId, DataFolderId>,
-    /// The latest epoch that was ended on an operator's word, without an answer from one of its stand-ins.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub unheard_through: Option<Epoch>,
+    /// The last few epochs that restarted disks have ended without the log of some node that may have stood in.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unheard_epochs: Vec<Epoch>,
     /// With two sites: the disks of which each commit and each read needs one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub guarantors: Option<Box<Guarantors>>,
@@ -117,7 +117,7 @@ impl Assignment {
             ackers: copies[1..].to_vec(),
             stand_ins: None,
             stand_in_folders: BTreeMap::new(),
-            unheard_through: None,
+            unheard_epochs: Vec::new(),
             guarantors: None,
             commit_at_drop: None,
             skips: 0,

@@ -14,6 +14,7 @@ use crate::stand_in::{Answer, Release, Request, STAND_IN_FOLDER_LEVEL};
 use crate::{Assignment, DataFolderId, NodeId, NotedCommit};
 
 const GREET_AGAIN_AFTER: Duration = Duration::from_secs(1);
+const MAX_UNHEARD_EPOCHS: usize = 8;
 
 #[derive(Default)]
 pub(super) struct StandInFolders {
@@ -103,7 +104,9 @@ impl Active {
     /// Call it on the record that publishes this epoch.
     pub(super) fn note_unheard_stand_ins(&self, cx: &Context, next: &mut Assignment) {
         if self.has_unheard_stand_in && !self.is_published() && cx.level >= STAND_IN_FOLDER_LEVEL {
-            next.unheard_through = Some(self.assignment.published_epoch);
+            let epochs = &mut next.unheard_epochs;
+            epochs.push(self.assignment.published_epoch);
+            epochs.drain(..epochs.len().saturating_sub(MAX_UNHEARD_EPOCHS));
         }
     }
 
@@ -113,7 +116,7 @@ impl Active {
         Release {
             point,
             kept,
-            unheard_through: self.assignment.unheard_through,
+            unheard_epochs: self.assignment.unheard_epochs.clone(),
         }
     }
 }

@@ -57,7 +57,7 @@ impl Evidence<'_> {
     /// | Too few nodes have saved the claim                                   | `NoQuorum`            |
     /// | An active that served alone has restarted, and all its stand-ins are silent | `NoStandInOfLoneCopy` |
     /// | A pair has no trusted member, and a node that may have stood in is silent | `NoThirdParty`   |
-    /// | ... or answers from another data folder                              | `StandInInOtherFolder` |
+    /// | ... or answers from another data folder                              | `StandInInOtherFolder`, unless all three copies were in sync |
     /// | Otherwise                                                            | the best log          |
     ///
     /// A *pair* is the last active and one of its ackers. An operator's word (`candor coordinator vouch`)
@@ -97,6 +97,7 @@ impl Evidence<'_> {
                 if permit.needs_third_parties
                     && self.fenced.is_some()
                     && !silent.is_empty()
+                    && !self.is_one_lost_disk(&silent)
                     && !self.votes.is_excused =>
             {
                 match silent.iter().all(|it| self.is_in_other_folder(*it)) {
@@ -105,7 +106,12 @@ impl Evidence<'_> {
                 }
             }
             Ok(permit) => Ok(Permit {
-                has_unheard_stand_in: permit.needs_third_parties && !silent.is_empty(),
+                has_unheard_stand_in: permit.needs_third_parties
+                    && !(silent.is_empty()
+                        && claim
+                            .copies
+                            .iter()
+                            .all(|it| self.stand_ins.contains_key(it))),
                 wants_third: permit.wants_third && !self.is_left_alone,
                 ..permit
             }),
@@ -127,6 +133,19 @@ impl Evidence<'_> {
             && self.claim.serves_alone()
             && !named.is_empty()
             && named.iter().all(|it| silent.contains(it))
+    }
+
+    /// All nodes may lose power, and one its disk. So one stand-in in another folder is survived like any lying
+    /// disk, if all three copies were in sync and are in place. Without the third, it had each commit.
+    fn is_one_lost_disk(&self, silent: &[NodeId]) -> bool {
+        let claim = self.claim;
+        let is_in_place = |node: &NodeId| {
+            (self.copies.get(node))
+                .is_some_and(|its| claim.names_folder(*node, its.folder) && !its.lacks_past())
+        };
+        matches!(silent, [node] if self.is_in_other_folder(*node))
+            && claim.ackers.len() >= 2
+            && claim.copies.iter().all(is_in_place)
     }
 
     /// Its answer then says nothing of what it has saved.

@@ -149,7 +149,7 @@ pub struct Permit {
     pub wants_third: bool,
     /// Both holders of a commit may have forgotten it, and nothing but a third party can tell.
     pub needs_third_parties: bool,
-    /// One of those is silent, and an operator has vouched for it.
+    /// It goes on without the log of some node that may have stood in, as on an operator's word.
     pub has_unheard_stand_in: bool,
     /// No UID that a client has seen can be given out again. Mostly, copies that kept running show that.
     pub is_vouched_for: bool,

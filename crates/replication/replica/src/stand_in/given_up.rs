@@ -16,8 +16,8 @@ pub(crate) struct Release {
     pub point: Lsn,
     /// The last epochs of the active's log. Release 0.5.0 tells none.
     pub kept: Vec<Run>,
-    /// See [`crate::Assignment::unheard_through`].
-    pub unheard_through: Option<Epoch>,
+    /// See [`crate::Assignment::unheard_epochs`].
+    pub unheard_epochs: Vec<Epoch>,
 }
 
 impl Release {
@@ -31,7 +31,7 @@ impl Release {
     /// | the active's log lacks some of the stretch, and | since |
     /// |---|---|
     /// | a timeline has begun | a forcing may have given it up |
-    /// | an operator vouched for silent stand-ins | nobody knows whether it was confirmed |
+    /// | restarted disks ended its epoch without some node | nobody knows whether it was confirmed |
     /// | its records show that, or a whole epoch, to be committed | more disks have forgotten than a failover survives |
     pub(super) fn has_given_up(&self, stretch: &Stretch) -> bool {
         let run = stretch.run;
@@ -46,7 +46,7 @@ impl Release {
             }
         };
         self.point.epoch.starts_timeline(run.epoch)
-            || Some(run.epoch) <= self.unheard_through
+            || self.unheard_epochs.contains(&run.epoch)
             || was_committed
     }
 }

@@ -333,7 +333,7 @@ fn it_reads_its_files_again_in_another_folder() {
 fn only_a_tail_that_cannot_have_been_confirmed_is_erased() {
     let log = log(4, true);
     // These files refuse to set anything aside, so what is not erased stays.
-    let is_erased = |next_epoch: u32, kept_records: usize, unheard_through| {
+    let is_erased = |next_epoch: u32, kept_records: usize, unheard: Option<Epoch>| {
         let mut stand_in = start(&Memory::default(), u64::MAX);
         save(&mut stand_in, &log);
         let (epoch, end) = (Epoch(next_epoch), span(&log[..kept_records]).end);
@@ -349,13 +349,14 @@ fn only_a_tail_that_cannot_have_been_confirmed_is_erased() {
                 position: end + 1000,
             },
             kept: vec![kept],
-            unheard_through,
+            unheard_epochs: Vec::from_iter(unheard),
         };
         ask(&mut stand_in, Request::Release(release));
         held(&mut stand_in).is_empty()
     };
     let forced = 1 + Epoch::TIMELINE_GAP;
     assert!(is_erased(2, 3, None) && is_erased(forced, 4, Some(EPOCH)));
+    assert!(is_erased(3, 3, Some(Epoch(2))));
     assert!(!is_erased(forced, 3, None), "a forcing gave it up");
     assert!(!is_erased(2, 3, Some(EPOCH)), "an operator vouched for it");
     assert!(!is_erased(2, 2, None), "the last record shows a commit");
