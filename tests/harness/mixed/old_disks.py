@@ -37,6 +37,7 @@ def shelve(stage, node, dice):
 def put_back(stage, node, old, pattern="*"):
     """Replaces what matches with what the old disk had, or with nothing."""
     stage.note(f"  {pattern} of {node.id} is {'old' if old else 'gone'}")
+    stage.is_folder_lost |= not old and pattern == "*"
     with stage.ground.disk_taken_out(node) as files:
         for path in list(files.glob(pattern)):
             shutil.rmtree(path) if path.is_dir() else path.unlink(missing_ok=True)

@@ -12,6 +12,7 @@ from ..system import is_running, wait_until
 # The promise is 3 s, which test_failover holds on a quiet machine.
 OUTAGE_LIMIT_SECONDS = 15
 EFFECT_LIMIT_SECONDS = 40
+OTHER_FOLDER = "They run in other data folders"
 # What a call to a node raises when another fault is in its way.
 NO_ANSWER = (OSError, http.client.HTTPException, AssertionError)
 
@@ -31,6 +32,8 @@ class Stage:
         # A backup of etcd, and the records in it.
         self.backup = None
         self.disk_faults = Counter()
+        # Some node has lost its data folder in this episode.
+        self.is_folder_lost = False
 
     def note(self, event):
         """Puts an event in a log whose times are those of the history."""
@@ -157,6 +160,7 @@ class Stage:
         def healthy():
             self.assert_alive()
             databases = self.cluster.databases().values()
+            self.vouch_for_lost_stand_in(databases)
             states = {copy["state"] for database in databases for copy in database["copies"]}
             return states == {"healthy"} and all(
                 database["state"] == "online" and not database["quarantined_mailboxes"]
@@ -164,6 +168,13 @@ class Stage:
             )
 
         wait_until(healthy, lambda: f"healthy copies:\n{self.cluster.summary()}", pause=0.1)
+        self.is_folder_lost = False
+
+    def vouch_for_lost_stand_in(self, databases):
+        """If a copy was out at a power cut, a stand-in's empty disk may just not be mounted. Only an operator knows."""
+        if self.is_folder_lost and any(OTHER_FOLDER in str(it.get("reason")) for it in databases):
+            self.note("  the operator vouches for a stand-in whose disk is gone")
+            self.cluster.command("coordinator vouch", "--accept-data-loss")
 
 
 def ids(nodes):
