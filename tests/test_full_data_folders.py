@@ -1,4 +1,4 @@
-"""The mail lies on `disk1`, and `data_dir` on a small disk of its own."""
+"""The disk of a node's `data_dir`, which has its log as a stand-in, is small or full."""
 
 import contextlib
 import shutil
@@ -36,3 +36,21 @@ class SmallDataFolders(ClusterCase):
         wait_until(lambda: f"node 2: {ALARM}" in status(), status)
         filler.unlink()
         wait_until(lambda: ALARM not in status(), status)
+
+    def test_it_is_not_safe_to_stop_a_copy_while_the_only_stand_in_is_full(self):
+        cluster = self.new_cluster(nodes=4, databases=1, users=1)
+        small_disks.mount(self, cluster, [1000] * 4)
+        cluster.start()
+        cluster.wait_healthy()
+        copies = [it["node"] for it in cluster.databases()[0]["copies"]]
+        [spare] = [it for it in cluster.nodes if it.id not in copies]
+
+        def ask():
+            ended = cluster.command("node safe-to-stop", copies[-1])
+            return ended.returncode, ended.stdout + ended.stderr
+
+        filler = small_disks.fill(spare)
+        wait_until(lambda: f"node {spare.id} would be needed as a stand-in" in ask()[1], ask)
+        self.assertNotEqual(ask()[0], 0)
+        filler.unlink()
+        wait_until(lambda: ask()[0] == 0, ask)

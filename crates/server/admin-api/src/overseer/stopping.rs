@@ -23,10 +23,36 @@ impl Overseer {
             }
         }
         let asking = (partners.iter()).map(|(&node, partners)| self.obstacles_on(node, partners));
-        let obstacles = join_all(asking).await.into_iter().flatten();
-        obstacles
+        let third_disks = self.obstacles_of_third_disks(stopped, fleet);
+        let (obstacles, of_third_disks) = join(join_all(asking), third_disks).await;
+        (obstacles.into_iter().flatten())
+            .chain(of_third_disks)
             .chain(self.obstacles_as_stand_in(stopped))
             .collect()
+    }
+
+    /// While a copy is out, new mail is put off if every node that could stand in for it is full.
+    async fn obstacles_of_third_disks(&self, stopped: NodeId, fleet: &Fleet) -> BTreeSet<String> {
+        let host = &self.0.host;
+        let is_full = async |node: NodeId| {
+            let report = host.peers().report(node).await?;
+            Some((node, report.space.is_some_and(|it| it.spare_bytes == 0)))
+        };
+        let nodes = host.node().nodes();
+        let answers = join_all(Vec::from_iter(nodes.iter().map(|&it| is_full(it)))).await;
+        let mut obstacles = BTreeSet::new();
+        for database in (fleet.databases.iter()).filter(|it| it.copies.contains(&stopped)) {
+            let others =
+                || (answers.iter().flatten()).filter(|it| !database.copies.contains(&it.0));
+            if others().all(|it| it.1) {
+                obstacles.extend(others().map(|(node, _)| {
+                    format!(
+                        "node {node} would be needed as a stand-in, and has no room for new mail"
+                    )
+                }));
+            }
+        }
+        obstacles
     }
 
     /// While a site is down, the others have no node to spare. And a commit needs a second site.
