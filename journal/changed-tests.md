@@ -800,12 +800,17 @@ Nobody else has checked these. [The rule](only-failures-lead-to-two-disks.md) no
 
 ## The stand-in's side
 
+Nobody else has checked the first.
+
+| change | why |
+|---|---|
+| `two_disks_may_forget_failovers_and_moves_too` excuses a wait only if the forgotten epoch had committed no change | It let any two of its twelve databases wait, whatever they had lost. Stricter in kind. The bound of two has gone, since each wait must now be the one that the fault model lists |
+| `test_mixed` and `tests/soak` run `coordinator vouch` if a disk was emptied in the episode, and a database then waits for a stand-in's data folder | Seed 9 has a copy out, a power cut, and the stand-in's disk emptied. That is the very state in which an unmounted stand-in lost mail, so it now waits. **This is less strict:** it lets an operator end that one wait. The history must still show no loss, and the simulator holds that no operator is needed if all three copies were in sync. Checked by another: less strict, as said. The order can also end another database's wait in that episode |
+
 ## A former holder of cold mail
 
 Nobody else has checked this.
 
 | change | why |
 |---|---|
-| `two_disks_may_forget_failovers_and_moves_too` excuses a wait only if the forgotten epoch had committed no change | It let any two of its twelve databases wait, whatever they had lost. Stricter in kind. The bound of two has gone, since each wait must now be the one that the fault model lists |
-| `test_mixed` and `tests/soak` run `coordinator vouch` if a disk was emptied in the episode, and a database then waits for a stand-in's data folder | Seed 9 has a copy out, a power cut, and the stand-in's disk emptied. That is the very state in which an unmounted stand-in lost mail, so it now waits. **This is less strict:** it lets an operator end that one wait. The history must still show no loss, and the simulator holds that no operator is needed if all three copies were in sync. Checked by another: less strict, as said. The order can also end another database's wait in that episode |
 | `test_a_restored_cluster_needs_only_the_archive_and_fills_its_own_holders` gives the restored cluster a settling time of 1 s | The status now lets a former holder go only after a second check, which by default comes a day later. No assertion or limit changed |

@@ -36,6 +36,7 @@ pub(super) struct Attempt {
 }
 
 /// Something for a process's router to deal with.
+#[allow(clippy::large_enum_variant, reason = "few are under way at a time")]
 pub(super) enum Routing {
     Relay(Attempt, NodeId, Box<Call>),
     /// `None` if there will be no answer.
