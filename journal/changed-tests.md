@@ -834,9 +834,12 @@ The second reader found and judged these (model-labelled).
 | The simulator checks that two disks commit only while the status says so. The model no longer excuses dropped log, and tries a stand-in on a bare mount point | Stricter |
 | `cluster.rs` does not demand the new path `StandInSetAside` | As strict. A scenario demands it |
 | `candor-bench idle` allows one call a session, in place of none, once it has run for two minutes | **Less strict.** It follows promise 20, which [became weaker without need](promises-of-0.6.0-checked.md) |
+| The model tries the bare mount point only while the third copy is out | **Narrower.** It leaves out just the state in which a database goes on without that folder. No model or test shows that the mail is set aside there |
 | A Maildir in `test_put_back_is_whole` has a `dovecot-uidlist` | No assertion changed |
 
-Nobody else has checked the first.
+The second reader also read the next two. The first is stricter in kind, but **less strict without need** in number:
+all twelve databases may now wait, and one that waits skips the final checks. The bound of two should stay beside the new condition.
+The second is less strict, which the new wait requires.
 
 | change | why |
 |---|---|
@@ -845,8 +848,7 @@ Nobody else has checked the first.
 
 ## A former holder of cold mail
 
-A second reader read these, and ran nothing (model-labelled). The second is as strict. The first is stricter in kind, but **less strict without need** in number:
-all twelve databases may now wait, and one that waits skips the final checks. The bound of two should stay beside the new condition.
+A second reader read this, and ran nothing (model-labelled). It is as strict.
 
 | change | why |
 |---|---|

@@ -8,7 +8,7 @@ The verdicts are model-labelled. Those on the tests are in [changed-tests.md](ch
 | promise | how | needed? |
 |---|---|---|
 | 20 | An idler at rest makes a call in two minutes, in place of none | **No.** The bug behind it has its own fix. This is a precaution, at a cost that was not measured |
-| 35 | Its words are the same. But after a power cut, a stand-in that has lost its disk now makes the database wait for `coordinator vouch` | The wait is needed, since an empty folder proves nothing. The promise should name that known issue |
+| 35 | After a power cut while a copy is out, a stand-in that has lost its disk needs `coordinator vouch` | Yes. An empty folder proves nothing |
 | 36 | One more kind of request needs etcd: a change that enters a second range of UIDs | **Not in that form:** see below |
 | 40 | Among three nodes a slow passive is waited for. One that is too little slower to be suspected slows every change, for good | Yes, by the rule of three disks |
 | 47 | Full stand-ins put off new mail | Yes, by that rule |
@@ -17,6 +17,7 @@ The verdicts are model-labelled. Those on the tests are in [changed-tests.md](ch
 
 Promises 2, 4, 17 and 197 became stronger, and so did 148 for scripts and addresses.
 But 148 still says that no lockout is undone unseen. The list may lack one, and confirming then lets that person in. The promise should say that the operator sees the wait, and not each order.
+Promises 2 and 50 do not name the known issue that [an unmounted third copy loses its tail](bugs/an-unmounted-third-copy-loses-its-tail.md), which goes against both.
 
 ## Rows that the fault model gained
 
@@ -25,7 +26,7 @@ But 148 still says that no lockout is undone unseen. The list may lack one, and 
 | Only a closing move's seeded copy has the mail, so the database must be forced | **Yes.** The mail is whole on a copy that the record names. That copy could finish the move and claim, with no operator and no new UIDVALIDITY. It is an open bug, and belongs in the known issues |
 | A change that passes a multiple of 32,768 UIDs waits for etcd | **Mostly.** From four nodes on, the nodes that vouch could hold the reservation. Among three, the third node could while it is up. The wait must stay only while that node and etcd are both out |
 | A third node that returned while etcd was down helps only if it is up within 2 s of the start | **In part.** The two that start must go on beside a dead node. But the active could save, outside its copy, that the third is back, and a start would then wait for it. That fails only where this file is forgotten too |
-| A stand-in runs in another data folder | No. It may alone have had the last mail |
+| A stand-in runs in another data folder, while a copy was out or a second disk is missing | No. It may alone have had the last mail |
 | A copy that served alone has restarted, and no stand-in answers | No. One disk cannot prove its own end |
 | New mail waits while a copy is out and no stand-in has room | No, unless it goes on two disks |
 | Readers wait for a mailbox whose last change has no trace | Only by keeping the mailbox's earlier state readable, which costs much for a rare wait |
