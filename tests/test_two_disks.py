@@ -173,6 +173,21 @@ class State(TwoDisksCase):
         self.deliver(mail.message("later"))
         self.assert_mail_outlasts_a_power_cut()
 
+    def test_safe_to_stop_refuses_a_copy_whose_only_stand_in_is_full(self):
+        self.prepare(4, disk_mib=600)
+        [stand_in] = self.stand_ins()
+
+        def ask():
+            ended = self.cluster.command("node safe-to-stop", self.third.id)
+            return ended.returncode, ended.stdout + ended.stderr
+
+        wait_until(lambda: ask()[0] == 0, ask)
+        filler = small_disks.fill(stand_in)
+        wait_until(lambda: f"node {stand_in.id} would have to stand in" in ask()[1], ask)
+        self.assertNotEqual(ask()[0], 0)
+        filler.unlink()
+        wait_until(lambda: ask()[0] == 0, ask)
+
 
 class Unconfirmed(TwoDisksCase):
     def test_no_read_shows_mail_that_could_not_be_confirmed(self):

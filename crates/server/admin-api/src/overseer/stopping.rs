@@ -23,10 +23,31 @@ impl Overseer {
             }
         }
         let asking = (partners.iter()).map(|(&node, partners)| self.obstacles_on(node, partners));
-        let obstacles = join_all(asking).await.into_iter().flatten();
-        obstacles
+        let for_room = self.obstacles_to_standing_in(stopped, fleet);
+        let (on_copies, for_room) = join(join_all(asking), for_room).await;
+        (on_copies.into_iter().flatten())
+            .chain(for_room)
             .chain(self.obstacles_as_stand_in(stopped))
             .collect()
+    }
+
+    /// New mail is put off while a copy is out, and every node that could take its place is full.
+    async fn obstacles_to_standing_in(&self, stopped: NodeId, fleet: &Fleet) -> Vec<String> {
+        let peers = self.0.host.peers();
+        let nodes = fleet.nodes.iter().map(|it| it.id);
+        let nodes = nodes.filter(|&it| it != stopped && peers.is_up(it));
+        let ask = |node| async move { Some((node, can_stand_in(&peers.report(node).await?))) };
+        let answers = Vec::from_iter(join_all(nodes.map(ask)).await.into_iter().flatten());
+        let mut obstacles = Vec::new();
+        for database in (fleet.databases.iter()).filter(|it| it.copies.contains(&stopped)) {
+            let others = || answers.iter().filter(|it| !database.copies.contains(&it.0));
+            if others().all(|&(_, has_room)| !has_room) {
+                obstacles.extend(others().map(|(node, _)| {
+                    format!("node {node} would have to stand in, and has no room for new mail")
+                }));
+            }
+        }
+        obstacles
     }
 
     /// While a site is down, the others have no node to spare. And a commit needs a second site.
@@ -102,6 +123,12 @@ impl Overseer {
         }
         obstacles
     }
+}
+
+/// That log goes to the data folder, which is the first disk.
+fn can_stand_in(report: &NodeReport) -> bool {
+    let space = report.disks.first().map_or(report.space, |it| it.space);
+    space.is_none_or(|it| it.spare_bytes > 0)
 }
 
 /// An active that is handing over tells its passives' room, so the disk's own figure counts too.

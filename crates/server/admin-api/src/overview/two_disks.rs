@@ -42,7 +42,7 @@ pub(super) fn add_problems(
     if !put_off.is_empty() {
         let text = format!(
             "New mail of {} is put off: a copy is out, and {} cannot save the log in its place. Bring \
-             that copy back, make room there, or raise `kept_log_percent`.",
+             that copy back, or see there why. Most often the disk or `kept_log_percent` is too small.",
             name_databases(&put_off),
             name_nodes(&Vec::from_iter(full))
         );
