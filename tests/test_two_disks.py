@@ -2,6 +2,7 @@
 
 import contextlib
 import time
+import unittest
 
 from harness import mail, small_disks
 from harness.case import ClusterCase
@@ -216,3 +217,29 @@ class Unconfirmed(TwoDisksCase):
         with self.assertRaises(ImapError):
             self.inbox()
         self.assertEqual(self.inbox(OTHER), [])
+
+
+class KnownIssues(TwoDisksCase):
+    @unittest.expectedFailure
+    def test_a_stand_in_gets_the_mail_that_it_has_missed_under_an_earlier_active(self):
+        self.prepare(4)
+        [stand_in] = self.stand_ins()
+        self.drop_the_third()
+        stand_in.kill()
+        self.deliver()
+        # With this, the passive hears that the first is committed.
+        self.deliver(mail.message("later"))
+        self.cluster.switch_over(0, self.acker)
+        stand_in.start()
+        line = PRECIOUS.split(b"\r\n")[30]
+        wait_until(lambda: any(line in it.read_bytes() for it in stand_in.data.glob("stand-in/*")), "the missed log", 5)
+
+    @unittest.expectedFailure
+    def test_mail_flows_beside_a_drained_fourth_node_without_etcd_and_a_passive(self):
+        self.prepare(4)
+        [spare] = self.stand_ins()
+        self.holder.admin("POST", f"/v1/nodes/{spare.id}/drain")
+        wait_until(lambda: not self.stand_ins(), "the drain")
+        self.etcd.kill()
+        self.third.kill()
+        self.deliver()
