@@ -763,7 +763,6 @@ Nobody else has checked this.
 | change | why |
 |---|---|
 | `test_a_sieve_client_that_closes_its_sending_half_can_make_changes` has moved to `test_half_closed_sieve`, and is no longer expected to fail | The bug is fixed. It now pauses a node without the active, and also tries a whole session in one packet |
-| `test_it_overwrites_no_later_edit_even_one_that_changed_nothing` also takes "it is not known" for a refusal | It failed in 5 of 20 runs, when the pause outlasted the node's links and a sending went unanswered. It still checks that the later edit stands |
 ## When everything came to wait for the operator
 
 Nobody else has checked these. [The decision](waiting-for-the-operator.md) has the reasons.

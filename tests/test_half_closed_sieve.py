@@ -45,8 +45,7 @@ class HalfClosed(Moves, ClusterCase):
         self.send_last(session, 'SETACTIVE ""')
         self.owner.ok('SETACTIVE "a"')
         self.node.resume()
-        # If the pause has broken the node's links, it may have sent the edit twice and heard only one refusal.
-        self.assertRegex(session.response(), r'^NO \(TRYLATER\)|^BYE "it is not known')
+        self.assertIn("TRYLATER", session.response())
         self.assertIn("ACTIVE", self.owner.ok("LISTSCRIPTS"))
 
     def test_nor_does_one_that_left_before_its_login_was_read(self):

@@ -104,11 +104,11 @@ mod tests {
             level,
             purpose: Purpose { channel, attempt },
         };
-        let (path, peer) = (PathRecord::default(), start(6));
+        let (path, peer) = (PathRecord::default(), start(NO_BALLAST_LEVEL));
         let is_full = |peer| path.ballast_for(&peer).len() == BALLAST.len();
-        assert!(is_full(start(5)) && !is_full(peer));
+        assert!(is_full(start(NO_BALLAST_LEVEL - 1)) && !is_full(peer));
         path.link_ended(peer.run);
-        assert!(is_full(peer) && !is_full(start(6)));
+        assert!(is_full(peer) && !is_full(start(NO_BALLAST_LEVEL)));
         path.connected();
         path.attempt_failed();
         assert!(is_full(peer));
