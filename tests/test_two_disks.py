@@ -2,6 +2,7 @@
 
 import contextlib
 import time
+import unittest
 
 from harness import mail, small_disks
 from harness.case import ClusterCase
@@ -173,6 +174,21 @@ class State(TwoDisksCase):
         self.deliver(mail.message("later"))
         self.assert_mail_outlasts_a_power_cut()
 
+    def test_safe_to_stop_refuses_a_copy_whose_only_stand_in_is_full(self):
+        self.prepare(4, disk_mib=600)
+        [stand_in] = self.stand_ins()
+
+        def ask():
+            ended = self.cluster.command("node safe-to-stop", self.third.id)
+            return ended.returncode, ended.stdout + ended.stderr
+
+        wait_until(lambda: ask()[0] == 0, ask)
+        filler = small_disks.fill(stand_in)
+        wait_until(lambda: f"node {stand_in.id} would have to stand in" in ask()[1], ask)
+        self.assertNotEqual(ask()[0], 0)
+        filler.unlink()
+        wait_until(lambda: ask()[0] == 0, ask)
+
 
 class Unconfirmed(TwoDisksCase):
     def test_no_read_shows_mail_that_could_not_be_confirmed(self):
@@ -201,3 +217,29 @@ class Unconfirmed(TwoDisksCase):
         with self.assertRaises(ImapError):
             self.inbox()
         self.assertEqual(self.inbox(OTHER), [])
+
+
+class KnownIssues(TwoDisksCase):
+    @unittest.expectedFailure
+    def test_a_stand_in_gets_the_mail_that_it_has_missed_under_an_earlier_active(self):
+        self.prepare(4)
+        [stand_in] = self.stand_ins()
+        self.drop_the_third()
+        stand_in.kill()
+        self.deliver()
+        # With this, the passive hears that the first is committed.
+        self.deliver(mail.message("later"))
+        self.cluster.switch_over(0, self.acker)
+        stand_in.start()
+        line = PRECIOUS.split(b"\r\n")[30]
+        wait_until(lambda: any(line in it.read_bytes() for it in stand_in.data.glob("stand-in/*")), "the missed log", 5)
+
+    @unittest.expectedFailure
+    def test_mail_flows_beside_a_drained_fourth_node_without_etcd_and_a_passive(self):
+        self.prepare(4)
+        [spare] = self.stand_ins()
+        self.holder.admin("POST", f"/v1/nodes/{spare.id}/drain")
+        wait_until(lambda: not self.stand_ins(), "the drain")
+        self.etcd.kill()
+        self.third.kill()
+        self.deliver()
