@@ -738,7 +738,7 @@ A second reader read these, and ran nothing (model-labelled). They are as strict
 | `test_older_clusters` | The levels are one higher |
 | `test_features_under_faults.Roll`, `test_growth_under_faults`, `test_restores_under_load.Upgrade` | They are no longer skipped |
 | `test_fixtures` | The three fixtures of level 6 are now those of the real 0.5.0, and the hosted one is of level 7. The assertions are the same |
-| Two tests of `mail` name `LOWEST_WRITTEN_LEVEL`. `test_domain_tokens` and `test_stolen_accounts` expect the real release's answers | As strict |
+| Two tests of `mail` name `LOWEST_WRITTEN_LEVEL`, and one of the links `NO_BALLAST_LEVEL`. `test_domain_tokens` and `test_stolen_accounts` expect the real release's answers | As strict |
 
 ## Races in tests, and the harness that rules them out
 
@@ -763,13 +763,11 @@ Two are narrower: the test of withdrawals no longer has held mail that is still 
 
 ## Scripts and ManageSieve
 
-A second reader read these, and ran nothing (model-labelled). The move is stricter. The second change is **less strict, and no longer needed**:
-its cause was the paused copy, and the test now pauses a node without one. It should demand `TRYLATER` again.
+A second reader read this, and ran nothing (model-labelled). It is stricter.
 
 | change | why |
 |---|---|
 | `test_a_sieve_client_that_closes_its_sending_half_can_make_changes` has moved to `test_half_closed_sieve`, and is no longer expected to fail | The bug is fixed. It now pauses a node without the active, and also tries a whole session in one packet |
-| `test_it_overwrites_no_later_edit_even_one_that_changed_nothing` also takes "it is not known" for a refusal | It failed in 5 of 20 runs, when the pause outlasted the node's links and a sending went unanswered. It still checks that the later edit stands |
 
 ## When everything came to wait for the operator
 

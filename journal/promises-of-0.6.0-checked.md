@@ -10,6 +10,7 @@ The verdicts are model-labelled. Those on the tests are in [changed-tests.md](ch
 | 20 | An idler at rest makes a call in two minutes, in place of none | **No.** The bug behind it has its own fix. This is a precaution, at a cost that was not measured |
 | 35 | After a power cut while a copy is out, a stand-in that has lost its disk needs `coordinator vouch` | Yes. An empty folder proves nothing |
 | 36 | One more kind of request needs etcd: a change that enters a second range of UIDs | **Not in that form:** see below |
+| 36 | Beside a drained fourth node, changes wait once etcd and a passive are down | **No.** The record could go on naming a drained node while there is no other. It is a known issue |
 | 40 | Among three nodes a slow passive is waited for. One that is too little slower to be suspected slows every change, for good | Yes, by the rule of three disks |
 | 47 | Full stand-ins put off new mail | Yes, by that rule |
 | 122, 148 | After a forcing or a restore, all mail and logins wait for the operator | Yes, [by that decision](waiting-for-the-operator.md) |
