@@ -863,3 +863,11 @@ The second reader suspects these from reading alone (model-labelled). None was s
 | `test_a_gone_site_that_still_reaches_etcd_does_not_keep_the_planner` | It takes the planner to be in the first site, and to stay there |
 | `test_console_trails` | It waits for the message's name, and then reads the later events once |
 | `test_forcing_orders`, `test_a_database_that_cannot_answer_holds_up_no_other_on_its_node` | Sleeps are meant to meet a keepalive and a retry. If they miss, the test passes and has checked nothing |
+
+## After the second reading
+
+| test | change |
+|---|---|
+| `two_disks_may_forget_failovers_and_moves_too` | It has its bound of two waits again, beside the new condition |
+| `a_slow_hung_paused_or_dead_passive_*` | A killed passive is allowed no wait again, among three nodes too |
+| `test_its_lag_counts_from_*`, `test_a_message_whose_recipient_was_taken_*`, `test_a_gone_site_that_still_reaches_etcd_*` | These new tests lost the races that the reader had named. No assertion changed |

@@ -132,8 +132,8 @@ class NewUploader(ArchiveCase):
         began = time.monotonic()
         self.deliver(self.users())
         self.flush()
-        # The other copies hear of an upload within 5 s.
-        time.sleep(6)
+        # The other copies hear of an upload within 5 s, and nothing shows that they have. This is two such periods.
+        time.sleep(11)
         self.archive.lacks = lambda *_: True
         other = self.cluster.others(self.cluster.node(self.cluster.databases()[0]["active"]))[0]
         self.cluster.switch_over(0, other)

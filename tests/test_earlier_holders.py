@@ -7,7 +7,7 @@ from harness import forcing, mail
 from harness.accounts import AccountSteps, maildir
 from harness.archive import ArchiveCase, moment
 from harness.case import ClusterCase
-from harness.cluster import PASSWORD, Node, address
+from harness.cluster import PASSWORD, Node, address, kill_together
 from harness.disk import LOG_BYTES, PAGE_BYTES, Pages
 from harness.lmtp import LmtpError, stuffed
 from harness.metered_bucket import MeteredBucket
@@ -141,8 +141,8 @@ class Forced(Holders, ClusterCase):
         name, (front, *others) = self.first[0], self.cluster.nodes
         session = self.enterContext(contextlib.closing(front.lmtp()))
         session.begin(name)
+        kill_together(others)
         for node in others:
-            node.kill()
             node.replace_disk()
         self.etcd.wipe()
         others[0].start()

@@ -1,5 +1,6 @@
 """Two sites, with etcd's third member elsewhere: the runbook in docs/operating/sites.md."""
 
+import re
 import shutil
 import time
 
@@ -66,13 +67,15 @@ class TwoSites(SiteCase):
         self.finish()
 
     def test_a_gone_site_that_still_reaches_etcd_does_not_keep_the_planner(self):
-        gone, left = self.nodes_of("site1"), self.nodes_of("site2")
         self.load.excuse(*self.nodes)
         self.give_etcds_lead_to("site3")
         self.succeed("rebalance", "--wait")
-        await_logged(gone, "this node now plans for the fleet")
+        took_lease = r"(?m)^(\S+) .*this node now plans for the fleet"
+        await_logged(self.nodes, took_lease)
+        site = max(self.nodes, key=lambda node: re.findall(took_lease, node.logged())[-1:]).site
+        gone, left = self.nodes_of(site), self.nodes_outside(site)
         self.cut(gone, left)
-        order = ("POST", "/v1/sites/site1/gone", f"Bearer {left[0].token}")
+        order = ("POST", f"/v1/sites/{site}/gone", f"Bearer {left[0].token}")
         wait_until(lambda: left[0].http(*order)[0] < 300, "the order to be taken")
 
         def has_two_copies_of_each():

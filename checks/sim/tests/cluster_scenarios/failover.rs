@@ -55,9 +55,10 @@ fn failovers_in_a_row_each_take_under_three_seconds() {
 fn a_slow_hung_paused_or_dead_passive_slows_no_commit_or_among_three_nodes_costs_one_wait() {
     let script = |cluster: &mut Cluster, [active, passive, _]: [NodeId; 3]| {
         let slow: fn(&mut Cluster, NodeId) = |cluster, node| cluster.slow_disk(node, SECOND / 2);
-        for harm in [slow, Cluster::hang_disk, Cluster::pause, Cluster::kill] {
+        let harms = [slow, Cluster::hang_disk, Cluster::pause, Cluster::kill];
+        for (harm, is_silent) in harms.into_iter().zip([true, true, true, false]) {
             harm(cluster, passive);
-            if cluster.machines().len() == 3 {
+            if is_silent && cluster.machines().len() == 3 {
                 await_two_disks(cluster, active);
             }
             assert_mail_flows(cluster, active, 5 * SECOND);

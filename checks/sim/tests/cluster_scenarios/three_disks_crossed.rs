@@ -49,8 +49,8 @@ fn change_something(cluster: &mut Cluster, random: &mut ChaCha8Rng, harmed: &mut
     }
 }
 
-/// If the database comes back, the simulation's own checks notice any lost mail.
-fn forget_amid_changes(seed: u64) {
+/// Returns whether the database came back. The simulation's own checks then notice any lost mail.
+fn forget_amid_changes(seed: u64) -> bool {
     let mut cluster = Cluster::calm_with_spare_nodes(seed);
     let random = &mut ChaCha8Rng::seed_from_u64(seed);
     let (mut harmed, mut nodes) = (None, MACHINES);
@@ -72,7 +72,7 @@ fn forget_amid_changes(seed: u64) {
     crash(&mut cluster, &nodes[..2], &[]);
     if cluster.run_until(20 * SECOND, |it| it.active().is_some()) {
         cluster.finish();
-        return;
+        return true;
     }
     let waits = MACHINES.map(|it| Some(cluster.status(it)?.waiting?.reason));
     assert!(waits.contains(&Some(WaitReason::LostLog)), "{waits:?}");
@@ -86,13 +86,13 @@ fn forget_amid_changes(seed: u64) {
         last.epoch < loss.published_epoch && last.position < kept,
         "{last}: {loss:?}"
     );
+    false
 }
 
 /// `CANDOR_SIM_SHIFT` gives other seeds.
 #[test]
 fn two_disks_may_forget_failovers_and_moves_too() {
-    for seed in 0..12 {
-        println!("seed {seed}");
-        forget_amid_changes(seed);
-    }
+    let seeds = (0..12).inspect(|seed| println!("seed {seed}"));
+    let waiting = Vec::from_iter(seeds.filter(|&seed| !forget_amid_changes(seed)));
+    assert!(waiting.len() <= 2, "{waiting:?}");
 }
