@@ -18,7 +18,8 @@ const BEING_DELETED: &str = "..DOVECOT-TRASH";
 /// A leading dot is not counted.
 const BOOKKEEPING_PREFIXES: [&str; 22] = [
     "candor-",
-    "courier",
+    "courierimap",
+    "courierpop3",
     "dovecot-acl",
     "dovecot-attributes",
     "dovecot-expunges",
@@ -36,7 +37,6 @@ const BOOKKEEPING_PREFIXES: [&str; 22] = [
     "lucene-indexes",
     "maildirsize",
     "mbsyncstate",
-    "temp.",
     "uidvalidity",
     "xapian-indexes",
 ];
@@ -153,20 +153,30 @@ fn may_be_a_lost_folder(root: &Directory, place: &str, names: &[String], is_pare
     // Servers keep directories of their own in a folder of Maildir++, such as `courierimapkeywords`.
     let is_servers = (place.split_once('/'))
         .is_some_and(|(top, _)| top.starts_with('.') && has(root, top, FOLDER_MARKER));
+    if names.is_empty() && is_servers_name(place) {
+        return false;
+    }
     let is_dotted_leaf = place.starts_with('.') && !place.contains('/') && !is_parent;
     let was_folder = is_dotted_leaf || names.iter().any(|it| it == UID_LIST || it == FOLDER_MARKER);
     (was_folder && !place.is_empty()) || (names.is_empty() && !is_servers)
 }
 
+fn is_servers_name(name: &str) -> bool {
+    let name = name.strip_prefix('.').unwrap_or(name);
+    BOOKKEEPING_PREFIXES.iter().any(|it| name.starts_with(it))
+}
+
+/// Dovecot's are named `temp.HOST.PROCESS.RANDOM`.
+fn is_temporary(file: &str) -> bool {
+    file.trim_start_matches('.').starts_with("temp.") && file.matches('.').count() >= 3
+}
+
 fn is_bookkeeping(place: &str, file: &str) -> bool {
-    let is_known = |name: &str| {
-        let name = name.strip_prefix('.').unwrap_or(name);
-        BOOKKEEPING_PREFIXES.iter().any(|it| name.starts_with(it))
-    };
     // A user's folder can have such a name too, but in Maildir++ it then begins with a dot.
-    let is_servers_directory = |name: &str| !name.starts_with('.') && is_known(name);
+    let is_servers_directory = |name: &str| !name.starts_with('.') && is_servers_name(name);
     [SUBSCRIPTIONS, FOLDER_MARKER].contains(&file)
-        || is_known(file)
+        || is_servers_name(file)
+        || is_temporary(file)
         || BOOKKEEPING_SUFFIXES.iter().any(|it| file.ends_with(it))
         || place.split('/').any(is_servers_directory)
 }
