@@ -41,7 +41,7 @@ The aim of twenty passes in a row without a new race was not reached. Most tests
 ## The races
 
 An earlier search of about 6,000 runs had traced eight. Three were in the product: [two writers of one note](bugs/two-writers-of-one-note.md), [a dropped forcing](bugs/a-forcing-was-dropped.md)
-and [files in a bare mount point](bugs/files-in-a-bare-mount-point.md). The cures of the tests are in [changed-tests.md](changed-tests.md#races-in-tests-and-the-harness-that-rules-them-out). This search and the full runs beside it added six, all in tests:
+and [files in a bare mount point](bugs/files-in-a-bare-mount-point.md). The cures of the tests are in [changed-tests.md](changed-tests.md#races-in-tests-and-the-harness-that-rules-them-out). This search and the full runs beside it added six in tests, and the repeats of a new test found a second way into a bare mount point:
 
 - **`test_far_site`.** Its relay ran in the test's own interpreter, behind the load's threads. A link of 60 ms took up to 5.6 s, the far copies fell 16 MB behind, and nodes were suspected 6 to 35 times in each of 8 runs.
   A suspected node cannot be made the active, and loses that role for another reason than the test waits for. That fits the failure in CI, whose logs are gone. With the relay in a process of its own, no node was suspected in 12 runs.

@@ -191,10 +191,12 @@ impl FileDisk {
         }
         if create && let Some(parent) = path.parent() {
             // Another disk may have been mounted there. The copy must open again, which finds that out.
-            if self.files.has_any(file.database) && !parent.try_exists()? {
+            // That can also happen just after the look, so a copy in use never makes its folder.
+            if !self.files.has_any(file.database) {
+                fs::create_dir_all(parent)?;
+            } else if !parent.try_exists()? {
                 return Err(io::Error::other("its folder has gone while in use"));
             }
-            fs::create_dir_all(parent)?;
         }
         if file.kind == FileKind::Log {
             deleted::restore_first_name(&path)?;
