@@ -220,6 +220,7 @@ fault test, and [promise-check.md](promise-check.md) the verdicts of the indepen
 | [The commit rule and the twin, checked](commit-rule-checked.md) | Repair never asked a stand-in, which then deleted the last copy |
 | [One sync and lone copies, checked](one-sync-and-lone-copies-checked.md) | One option forced an empty copy on, and a guess stopped a lone copy's mail |
 | [The promises of 0.6.0, checked](promises-of-0.6.0-checked.md) | Two promises gave way without need, and three new rows of the fault model can be avoided or narrowed |
+| [The proofs of 0.5.0's bugs](proofs-of-0.5.0-bugs.md) | 135 of 161 pass, and why the others do not |
 | [Format level 7](format-level-7.md) | Older nodes get translated frames, and the tests roll from the real release |
 | [The folders](folders.md) | Crates by layer, and the checks apart |
 | [Splitting the host](splitting-the-host.md) | Parts that depend one way. The simulator runs the node's votes and deletions |
