@@ -128,6 +128,23 @@ class Forced(Holders, ClusterCase):
         self.add_account(name)
         self.assertEqual(self.commands(), [""])
 
+    def test_nor_one_whose_predecessor_a_backup_of_etcd_remembers(self):
+        name, backups = self.first[0], []
+        self.order("user delete", name)
+        self.undo([0], lambda: (self.add_account(name), backups.append(self.etcd.back_up())))
+        self.add_account(name)
+        self.order("database confirm-accounts", 0)
+        self.send(name, "kept")
+        self.etcd.restore(*backups)
+        wait_until(lambda: not self.is_noted_as_added(name), "the old note to go")
+        self.undo([0], lambda: self.send(self.first[1], "given up"))
+        self.assertEqual([it for it in self.commands() if name in it], [])
+        self.order("database confirm-accounts", 0)
+        self.assertEqual(self.count(name), 1)
+
+    def is_noted_as_added(self, name):
+        return f'"account":"{name}","safeguard":{{"leads_to":{{"account"' in "".join(self.etcd.contents().values())
+
     def test_confirming_names_what_it_leaves_missing(self):
         name, alias = self.first[:2]
         for it in (name, alias):
@@ -242,6 +259,21 @@ class Restored(Holders, ArchiveCase):
         self.order(*add)
         self.restore_to_before(lambda: (self.order("user delete", ANN), self.order(*add)))
         self.assert_waits_until_passed_on(ANN)
+
+    def test_more_aliases_than_a_running_database_notes_are_settled_once_they_are_added_again(self):
+        self.start(databases=1, users=1)
+        self.add_account(ANN)
+
+        def add_all():
+            self.add_account(SALES)
+            for number in range(70):
+                self.cluster.living().admin("PUT", f"/v1/aliases/desk{number}@example.test", {"account": SALES})
+
+        self.restore_to_before(add_all)
+        self.assertEqual(len(self.commands()), 71)
+        add_all()
+        self.assertEqual(self.commands(), [])
+        self.order("database confirm-accounts", "--all")
 
     def test_an_account_that_was_deleted_and_brought_back_has_not_changed_hands(self):
         self.start(databases=1, users=1)

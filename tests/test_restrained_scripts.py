@@ -6,6 +6,7 @@ from harness import forcing, mail
 from harness.accounts import AccountSteps
 from harness.case import ClusterCase
 from harness.cluster import address
+from harness.lmtp import LmtpError
 from harness.retention import shown_mail
 from harness.sieve import ManageSieve, Relay
 from harness.system import wait_until
@@ -76,6 +77,19 @@ class Restrained(AccountSteps, ClusterCase):
         self.assertEqual([self.is_kept(it) for it in (ANN, BOB, CYD)], [False] * 3)
         self.bring_back({ANN: "discard;"})
         self.assertEqual([self.is_kept(it) for it in (ANN, BOB, CYD)], [True] * 3)
+
+    def test_mail_waits_for_a_full_account_that_had_only_forwarded_it(self):
+        self.start(databases=1, users=1).wait_healthy()
+        relay = Relay()
+        self.addCleanup(relay.shutdown)
+        give_relay(self.cluster, relay)
+        with contextlib.closing(self.cluster.living().lmtp()) as lmtp:
+            lmtp.deliver(ANN, mail.message("large", 1_200_000))
+        self.order("user quota", ANN, "1MB")
+        self.bring_back({ANN: 'redirect "own@away.test";'})
+        self.assertRaisesRegex(LmtpError, "^452", self.send, ANN, "waits")
+        self.order("user script allow", ANN)
+        self.send(ANN, "forwarded")
 
     def test_a_growth_changes_nothing_about_that(self):
         users = list(map(address, range(12)))

@@ -171,6 +171,13 @@ fn give_address(case: &Case, wanted: &Wanted, entries: &mut Entries) {
     if !case.leads_nowhere() && case.wrong_recipient(wanted).is_none() {
         return;
     }
+    if case.present.is_some() && !case.was_deleted() {
+        let what = format!(
+            "{address} may have passed to somebody else, or that note may be older than its account. See \
+             `candor user history`, and delete the account or confirm with --keep"
+        );
+        return entries.add(Stage::DeleteAccount, what, &[]);
+    }
     let account = match wanted {
         Wanted::AsItIs | Wanted::Nowhere => return,
         Wanted::NewAccount => {
@@ -249,7 +256,8 @@ pub(super) async fn add_stranded_aliases(stories: &Stories<'_>, all: &mut Accoun
                 if alias.account.as_str() == account && alias.id.to_bits() == *id);
             if is_stranded
                 && case.story.last_holder().is_none()
-                && let Wanted::AliasOfLost(_) = stories.alias_to(account.parse()?, *id).await?
+                && let Wanted::AliasOfLost(_) | Wanted::AliasOf(_) =
+                    stories.alias_to(account.parse()?, *id).await?
             {
                 steps.push(Step {
                     database: home,

@@ -47,7 +47,7 @@ pub(super) enum Wanted {
     Nowhere,
     NewAccount,
     AliasOf(Box<NamedAccount>),
-    /// Of the account that is to be added, or has been added anew, at this address.
+    /// Of the account that is still to be added at this address.
     AliasOfLost(Address),
     /// Of an account at this address, of which nothing tells whether it is the one that is there now.
     AliasOfUnknown(Address),
@@ -143,6 +143,7 @@ impl<'a> Stories<'a> {
         let query = Operation::Query(Query::Profile(Some(AccountId::from_bits(id))));
         let answer = self.admin.service.ask(&account, query).await;
         let target = self.case(account.clone()).await?;
+        let is_added_anew = target.present.is_some_and(|it| it.is_new);
         Ok(match answer {
             Ok(Answer::Profile(_)) if target.was_deleted() => Wanted::Nowhere,
             Ok(Answer::Profile(profile)) => Wanted::AliasOf(Box::new(NamedAccount {
@@ -151,7 +152,12 @@ impl<'a> Stories<'a> {
             })),
             Ok(_) | Err(Refusal::NoSuchAccount | Refusal::AccountsInDoubt) => {
                 match target.story.last_holder() {
-                    Some(&Holder::Account(last)) if last == id => Wanted::AliasOfLost(account),
+                    Some(&Holder::Account(last)) if last == id => match target.meaning {
+                        Meaning::FirstAddress(added) if is_added_anew => {
+                            Wanted::AliasOf(Box::new(added))
+                        }
+                        _ => Wanted::AliasOfLost(account),
+                    },
                     Some(_) => Wanted::Nowhere,
                     None => Wanted::AliasOfUnknown(account),
                 }
@@ -179,6 +185,12 @@ impl Case {
             (Meaning::FirstAddress(account), _) => Some(account),
             (Meaning::Alias(_, account), Wanted::AliasOf(right))
                 if account.first_address == right.first_address =>
+            {
+                None
+            }
+            // Nothing is known against the account that is there.
+            (Meaning::Alias(alias, _), Wanted::AliasOfUnknown(first))
+                if alias.account == *first =>
             {
                 None
             }

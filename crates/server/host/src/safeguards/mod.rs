@@ -134,6 +134,14 @@ impl OrderNotes {
         let unsaved = self.unsaved_safeguards(database);
         let mut noted = self.saved_safeguards(database).await?;
         noted.merge(&unsaved);
+        self.missing_from_log(database, noted).await
+    }
+
+    async fn missing_from_log(
+        &self,
+        database: DatabaseId,
+        noted: Safeguards,
+    ) -> Result<Safeguards, Refusal> {
         let point = |(epoch, position)| CommitPoint { epoch, position };
         let query = Operation::Query(Query::MissingCommits(noted.commits().map(point).collect()));
         let Answer::MissingCommits(missing) = self.calls.ask_database(database, query).await?

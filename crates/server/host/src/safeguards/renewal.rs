@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use candor_cluster::{Safeguards, sleep_aligned};
+use candor_cluster::{SafeguardNote, Safeguards, sleep_aligned};
 use candor_disk::DatabaseId;
 use candor_mail::{Address, CommitPoint, Operation, Query, Refusal, Request};
 use futures_util::future::join_all;
@@ -84,6 +84,23 @@ impl OrderNotes {
         self.node.has_served_level() && self.node.coordinator.is_reachable()
     }
 
+    /// A backup of the coordinator can bring back undone orders that an operator has dealt with since.
+    async fn settled_notes(
+        &self,
+        database: DatabaseId,
+        noted: Safeguards,
+    ) -> Result<Vec<SafeguardNote>, Refusal> {
+        if noted.notes.is_empty() || !self.node.has_gone_back(database) {
+            return Ok(Vec::new());
+        }
+        let undone = self.missing_from_log(database, noted).await?;
+        // Asked last, since a forcing may come between the two.
+        match self.calls.are_accounts_in_doubt(database).await? {
+            true => Ok(Vec::new()),
+            false => Ok(undone.notes),
+        }
+    }
+
     pub(super) async fn renew_safeguards(&self, database: DatabaseId) -> Result<(), Refusal> {
         let coordinator = &self.node.coordinator;
         let run = coordinator.present_run().await.map_err(unavailable)?;
@@ -112,7 +129,11 @@ impl OrderNotes {
                 .await?;
         }
         let CommitPoint { epoch, position } = self.calls.present_commit(database).await?;
-        let renew = |noted: &mut Safeguards| noted.renew(run, (epoch, position), &lacking);
+        let settled = self.settled_notes(database, noted).await?;
+        let renew = |noted: &mut Safeguards| {
+            noted.notes.retain(|it| !settled.contains(it));
+            noted.renew(run, (epoch, position), &lacking)
+        };
         coordinator
             .change_safeguards(database, renew)
             .await

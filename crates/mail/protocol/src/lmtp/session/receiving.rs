@@ -6,7 +6,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use bytes::Buf;
 use candor_events::{Client, EventId, clipped};
-use candor_mail::{Flags, InternalDate};
+use candor_mail::{Flags, InternalDate, Refusal};
 use futures_util::future::{Either, join, select};
 use tokio::time::Instant;
 
@@ -95,7 +95,15 @@ impl<T: Transport, S: MailService> Session<T, S> {
             }
         };
         let must_end = move || connection.has_hung_up() || settings.shutdown.has_begun();
-        let (message_id, fates) = patience.during(Box::pin(saving), must_end).await;
+        let (message_id, mut fates) = patience.during(Box::pin(saving), must_end).await;
+        for (fate, recipient) in iter::zip(&mut fates, recipients) {
+            // It may need the room only for as long as its script may not redirect.
+            if matches!(fate, Fate::Refused(Refusal::OverQuota))
+                && (recipient.scripts.iter()).any(|it| it.is_restrained && it.needs.redirects)
+            {
+                *fate = Fate::Refused(Refusal::NoRoom);
+            }
+        }
         // Any lasting refusal has stored nothing, and the look-up may know a better one.
         let is_open = |fate: &Fate| match fate {
             Fate::Refused(refusal) => !refusal.is_temporary(),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use candor_store::Position;
+use candor_store::{Epoch, Position};
 
 use crate::coordinator::{Holder, Safeguard, SafeguardNote, Safeguards};
 
@@ -19,6 +19,7 @@ pub struct Story {
 /// The account that has the address for its first one now.
 #[derive(Clone, Copy)]
 pub struct PresentAccount {
+    /// Its upper half is the timeline in which it was made.
     pub id: u64,
     /// It was added after the forcing or restore.
     pub is_new: bool,
@@ -86,8 +87,21 @@ impl Story {
     pub fn was_deleted(&self, present: PresentAccount) -> bool {
         let is_certain =
             |it: &SafeguardNote| it.is_undone_by_restore() || it.commit.1 != Position(u64::MAX);
-        self.has_changed_hands(present)
-            || (self.is_older(present) && self.deletion().is_some_and(is_certain))
+        let is_likely = self.has_changed_hands(present)
+            || (self.is_older(present) && self.deletion().is_some_and(is_certain));
+        is_likely && !self.may_be_later(present)
+    }
+
+    /// Whether the account seems to be from a later timeline than the notes, which a backup of the
+    /// coordinator may have brought back. One that a growth has moved can seem so too.
+    fn may_be_later(&self, present: PresentAccount) -> bool {
+        let made_in = |id: u64| Epoch((id >> 32) as u32);
+        let mut notes = self.last_holder.iter().chain(self.deletion());
+        notes.any(|note| match (note.is_undone_by_restore(), note.holder()) {
+            (false, _) => made_in(present.id).starts_timeline(note.commit.0),
+            (true, Some(&Holder::Account(id))) => made_in(present.id).starts_timeline(made_in(id)),
+            (true, _) => false,
+        })
     }
 
     /// Whether the account that the note was for, or a later one, was deleted with that order or after it.
@@ -126,8 +140,6 @@ impl Story {
 
 #[cfg(test)]
 mod tests {
-    use candor_store::Epoch;
-
     use super::*;
     use Safeguard::{Deletion, LeadsTo, LegalHold, NewPassword, Suspension};
 
@@ -212,6 +224,18 @@ mod tests {
             (FORCED, 10),
         );
         assert!(!story(added_since).was_deleted(FIRST));
+    }
+
+    #[test]
+    fn nor_one_of_an_account_that_was_made_in_a_later_timeline_than_the_notes() {
+        let later = PresentAccount {
+            id: u64::from(FORCED.0) << 32 | 5,
+            is_new: false,
+        };
+        for order in [Deletion, LeadsTo(Holder::Account(2))] {
+            let story = story(noted(&[order]));
+            assert!(story.was_deleted(FIRST) && !story.was_deleted(later));
+        }
     }
 
     #[test]
