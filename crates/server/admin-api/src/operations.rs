@@ -128,6 +128,11 @@ impl Directory for Admin {
         Ok(self.hash(secret).await?)
     }
 
+    async fn note_revival(&self, address: &Address, id: AccountId, from: AccountId) {
+        let holder = candor_cluster::Holder::Revived(id.to_bits(), from.to_bits());
+        self.note_known_holder(address, holder).await;
+    }
+
     async fn put_name_back(&self, address: &Address) -> Result<(), OperationError> {
         Ok(self.put_name_back(address).await?)
     }

@@ -148,7 +148,11 @@ async fn raise_cluster(
     admin.coordinator.change_orders(finish).await?;
     ask_all(admin, Operation::Change(Change::RaiseLevel { to: level })).await;
     _ = timeout(HEARING_TIMEOUT, await_nodes(admin, level)).await;
-    admin.host().order_notes().renew_all_safeguards().await;
+    let notes = admin.host().order_notes();
+    if before < candor_mail::OPERATORS_WORD_LEVEL && level >= candor_mail::OPERATORS_WORD_LEVEL {
+        notes.mark_earlier_notes_as_incomplete().await;
+    }
+    notes.renew_all_safeguards().await;
     Ok(unspelled)
 }
 

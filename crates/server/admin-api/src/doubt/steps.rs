@@ -89,6 +89,11 @@ async fn list_case(
     free_address(stories, case, &wanted, &mut entries).await?;
     give_address(case, &wanted, &mut entries);
     let address = case.address.as_str();
+    let is_anothers = (case.present).is_some_and(|it| case.story.has_changed_hands(it));
+    if is_anothers && case.story.ends_in_revival() {
+        // Any order that the operator repeated now could open one person's mail to the other.
+        return Ok(entries.found);
+    }
     let has_account = case.present.is_some() && !case.was_deleted();
     let will_have_account = has_account || matches!(wanted, Wanted::NewAccount);
     if let Some(name) = case.lacking_name().filter(|_| will_have_account) {
@@ -143,7 +148,7 @@ async fn free_address(
             what += ", after the release of its hold";
         }
         if wrong.is_some() {
-            what += ", and the address given to somebody else";
+            what += ", and the address given to somebody else. If that is the same person, confirm with --keep instead";
         }
         entries.add(Stage::DeleteAccount, what, &["user", "delete", address]);
     }
@@ -170,6 +175,16 @@ fn give_address(case: &Case, wanted: &Wanted, entries: &mut Entries) {
     let address = case.address.as_str();
     if !case.leads_nowhere() && case.wrong_recipient(wanted).is_none() {
         return;
+    }
+    if case.story.ends_in_revival() {
+        let what = match case.present {
+            Some(_) => format!(
+                "`user restore` had given {address} an earlier account than the one it has now. If that is \
+                 another person's, delete this one and repeat the restore. Otherwise confirm with --keep"
+            ),
+            None => format!("`user restore` had brought back {address}. Repeat that"),
+        };
+        return entries.add(Stage::AddAccount, what, &[]);
     }
     if case.present.is_some() && !case.was_deleted() {
         let what = format!(

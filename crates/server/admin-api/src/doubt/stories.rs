@@ -120,10 +120,10 @@ impl<'a> Stories<'a> {
         }
         Ok(match case.story.last_holder() {
             Some(Holder::Nobody) => Wanted::Nowhere,
-            Some(&Holder::Account(id)) if case.present.is_some_and(|it| it.id == id) => {
+            Some(holder) if case.present.is_some_and(|it| holder.is_account(it.id)) => {
                 Wanted::AsItIs
             }
-            Some(Holder::Account(_)) => Wanted::NewAccount,
+            Some(Holder::Account(_) | Holder::Revived(..)) => Wanted::NewAccount,
             Some(Holder::AliasOf(account, id)) => self.alias_to(account.parse()?, *id).await?,
             // Below level 7 only a rename leaves a note.
             None => match (case.story.orders.iter()).find_map(|it| match &it.safeguard {
@@ -152,7 +152,7 @@ impl<'a> Stories<'a> {
             })),
             Ok(_) | Err(Refusal::NoSuchAccount | Refusal::AccountsInDoubt) => {
                 match target.story.last_holder() {
-                    Some(&Holder::Account(last)) if last == id => match target.meaning {
+                    Some(last) if last.is_account(id) => match target.meaning {
                         Meaning::FirstAddress(added) if is_added_anew => {
                             Wanted::AliasOf(Box::new(added))
                         }

@@ -38,7 +38,6 @@ impl Admin {
 
     /// After the address has been given an account or an alias, or has lost it. That stays in force if this fails.
     pub(crate) async fn note_holder(&self, address: &Address) -> Option<()> {
-        let (calls, notes) = (self.host().calls(), self.host().order_notes());
         let query = Operation::Query(Query::Profile(None));
         let holder = match self.service.ask(address, query).await {
             Ok(Answer::Profile(it)) => Holder::Account(it.incarnation.account_id().to_bits()),
@@ -46,6 +45,11 @@ impl Admin {
             Err(Refusal::NoSuchAccount) => Holder::Nobody,
             _ => return None,
         };
+        self.note_known_holder(address, holder).await
+    }
+
+    pub(crate) async fn note_known_holder(&self, address: &Address, holder: Holder) -> Option<()> {
+        let (calls, notes) = (self.host().calls(), self.host().order_notes());
         let database = calls.database_of(address);
         let committed = calls.present_commit(database).await.ok()?;
         let note = notes.note_holder(address, holder, committed)?;

@@ -59,6 +59,19 @@ pub enum Holder {
     Account(u64),
     /// With that account's first address.
     AliasOf(String, u64),
+    /// An account that `user restore` has made or filled, and the deleted one whose mail it got.
+    Revived(u64, u64),
+}
+
+impl Holder {
+    /// Whether this is that account, or the same person's by a restore.
+    pub fn is_account(&self, id: u64) -> bool {
+        match *self {
+            Self::Account(it) => it == id,
+            Self::Revived(it, from) => it == id || from == id,
+            Self::Nobody | Self::AliasOf(..) => false,
+        }
+    }
 }
 
 impl Safeguard {

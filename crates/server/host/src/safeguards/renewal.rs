@@ -80,6 +80,19 @@ impl OrderNotes {
         }
     }
 
+    /// At the end of an upgrade from a level without notes of holders, so that a forcing that goes back before it warns.
+    pub async fn mark_earlier_notes_as_incomplete(&self) {
+        let mark = |database| async move {
+            if let Ok(CommitPoint { epoch, position }) = self.calls.present_commit(database).await {
+                let mut gap = Safeguards::default();
+                gap.dropped.push((epoch, position));
+                self.merge_unsaved(database, &gap);
+            }
+        };
+        let marks = self.node.layout().database_ids().map(mark);
+        _ = tokio::time::timeout(RENEWAL_TIMEOUT, join_all(marks)).await;
+    }
+
     fn can_renew_safeguards(&self) -> bool {
         self.node.has_served_level() && self.node.coordinator.is_reachable()
     }

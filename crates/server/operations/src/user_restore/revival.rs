@@ -14,6 +14,14 @@ use crate::OperationError;
 
 /// The part of a node that keeps the accounts' names and passwords.
 pub trait Directory: Send + Sync + 'static {
+    /// Notes, for a later forcing, that the account `id` gets the mail of the deleted account `from`.
+    fn note_revival(
+        &self,
+        address: &Address,
+        id: AccountId,
+        from: AccountId,
+    ) -> impl Future<Output = ()> + Send;
+
     fn service(&self) -> &HostService;
 
     /// A hash that no password matches.
@@ -127,6 +135,9 @@ pub(super) async fn prepare(
             "{user} has been deleted and added again since {at}, and may be another person's now. \
              Nothing was changed. If it is the same person's, add --same-owner"
         )));
+    }
+    if done.account_created || revival == Revival::Taken {
+        (directory.note_revival(user, service.account_id(), was.account_id())).await;
     }
     if done.account_created {
         service

@@ -77,9 +77,8 @@ impl Story {
     pub fn has_changed_hands(&self, present: PresentAccount) -> bool {
         self.is_older(present)
             && match self.last_holder() {
-                Some(&Holder::Account(id)) => id != present.id,
-                Some(Holder::AliasOf(..)) => true,
                 Some(Holder::Nobody) | None => false,
+                Some(holder) => !holder.is_account(present.id),
             }
     }
 
@@ -89,7 +88,13 @@ impl Story {
             |it: &SafeguardNote| it.is_undone_by_restore() || it.commit.1 != Position(u64::MAX);
         let is_likely = self.has_changed_hands(present)
             || (self.is_older(present) && self.deletion().is_some_and(is_certain));
-        is_likely && !self.may_be_later(present)
+        // The restored account may be the same person's through several restores, which no note tells.
+        is_likely && !self.may_be_later(present) && !self.ends_in_revival()
+    }
+
+    /// Whether `user restore` had given the address its last account.
+    pub fn ends_in_revival(&self) -> bool {
+        matches!(self.last_holder(), Some(Holder::Revived(..)))
     }
 
     /// Whether the account seems to be from a later timeline than the notes, which a backup of the
@@ -131,6 +136,9 @@ impl Story {
         let is_passed_on =
             self.last_holder().is_some_and(|it| *it != Holder::Nobody) && self.deletion().is_some();
         match present {
+            Some(it) if self.ends_in_revival() && self.has_changed_hands(it) => {
+                (self.last_holder.as_ref()).is_some_and(|revival| note.commit < revival.commit)
+            }
             _ if !is_passed_on => true,
             Some(it) if self.has_changed_hands(it) => !self.is_for_next_holder(note),
             _ => self.is_for_next_holder(note),
