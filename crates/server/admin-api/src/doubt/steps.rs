@@ -89,6 +89,11 @@ async fn list_case(
     free_address(stories, case, &wanted, &mut entries).await?;
     give_address(case, &wanted, &mut entries);
     let address = case.address.as_str();
+    let is_anothers = (case.present).is_some_and(|it| case.story.has_changed_hands(it));
+    if is_anothers && case.story.ends_in_revival() {
+        // Any order that the operator repeated now could open one person's mail to the other.
+        return Ok(entries.found);
+    }
     let has_account = case.present.is_some() && !case.was_deleted();
     let will_have_account = has_account || matches!(wanted, Wanted::NewAccount);
     if let Some(name) = case.lacking_name().filter(|_| will_have_account) {
@@ -143,7 +148,7 @@ async fn free_address(
             what += ", after the release of its hold";
         }
         if wrong.is_some() {
-            what += ", and the address given to somebody else";
+            what += ", and the address given to somebody else. If that is the same person, confirm with --keep instead";
         }
         entries.add(Stage::DeleteAccount, what, &["user", "delete", address]);
     }
@@ -170,6 +175,23 @@ fn give_address(case: &Case, wanted: &Wanted, entries: &mut Entries) {
     let address = case.address.as_str();
     if !case.leads_nowhere() && case.wrong_recipient(wanted).is_none() {
         return;
+    }
+    if case.story.ends_in_revival() {
+        let what = match case.present {
+            Some(_) => format!(
+                "`user restore` had given {address} an earlier account than the one it has now. If that is \
+                 another person's, delete this one and repeat the restore. Otherwise confirm with --keep"
+            ),
+            None => format!("`user restore` had brought back {address}. Repeat that"),
+        };
+        return entries.add(Stage::AddAccount, what, &[]);
+    }
+    if case.present.is_some() && !case.was_deleted() {
+        let what = format!(
+            "{address} may have passed to somebody else, or that note may be older than its account. See \
+             `candor user history`, and delete the account or confirm with --keep"
+        );
+        return entries.add(Stage::DeleteAccount, what, &[]);
     }
     let account = match wanted {
         Wanted::AsItIs | Wanted::Nowhere => return,
@@ -249,7 +271,8 @@ pub(super) async fn add_stranded_aliases(stories: &Stories<'_>, all: &mut Accoun
                 if alias.account.as_str() == account && alias.id.to_bits() == *id);
             if is_stranded
                 && case.story.last_holder().is_none()
-                && let Wanted::AliasOfLost(_) = stories.alias_to(account.parse()?, *id).await?
+                && let Wanted::AliasOfLost(_) | Wanted::AliasOf(_) =
+                    stories.alias_to(account.parse()?, *id).await?
             {
                 steps.push(Step {
                     database: home,
