@@ -15,4 +15,4 @@ Testers had written 161 proofs and controls against 7e042158, apart from those o
 **Many passed for the wrong reason at first.** The fault injector covers only a copy's folder, so the active's own `stand-in/` supplied the mail that its disk was meant to have forgotten.
 The project's own tests take that folder away too.
 
-**Fresh seeds,** without debug assertions, from 2027011100000 on: see the end of this file.
+**Fresh seeds,** without debug assertions: 700 each of `cluster`, `forced` and `moving`, and 3,300 of `lasting`, from 2027011100000 and 2027011110000 on. None failed. The aim is 20,000 of each.
